@@ -1,29 +1,28 @@
-//! The columns of a CSV payment file.
+//! The structure of a CSV payment file: its titles, its header and its rows.
 
 mod ambiguity;
-mod constraints;
+mod columns;
 mod currencies;
-pub mod dates;
 mod readings;
+mod rows;
 mod titles;
+mod vocabulary;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::ZonedDateTime;
-use kupari_files::table::{
-    DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
-};
+use kupari_files::table::{DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records};
+use xxhash_rust::xxh3::xxh3_64;
 
-use self::ambiguity::check_id;
-use self::constraints::{Constraints, is_constraint_name};
-use self::currencies::{
-    check_caption, check_currency_field, check_title_scale, check_unit_field,
-    find_currency_columns, is_unit_name,
-};
+use self::columns::{Classifier, find_field, index_fields};
+use self::currencies::{check_caption, check_title_scale};
 use self::readings::Layout;
-use self::titles::{check_title_payer, find_title_date};
-use super::validate::{Cells, Validator};
+use self::rows::{RowReader, find_check};
+use self::titles::{format_title, list_unclear_titles};
+use crate::dates::DateParser;
+use crate::profile::{Column, Field, Profile, ProfileDraft, Rule, fold_name};
+use crate::validate::Validator;
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 /// Bounds the work per row.
@@ -31,241 +30,180 @@ const MAX_COLUMN_COUNT: usize = 1_024;
 /// Bounds the work per row. Rows may fill different ones.
 const MAX_METADATA_COLUMNS: usize = 64;
 
-/// The columns that are read. Names are compared in lower case, without punctuation or spaces.
-const COLUMNS: [&[&str]; 13] = [
-    &["id", "key", "paymentid"],
-    &["payee"],
-    &["amount"],
-    &["currency", "currencycode", "ccy", "cur", "curr"],
-    &["priority"],
-    &["processafter"],
-    &["expiresat"],
-    &["oninsufficientfunds"],
-    &["reference"],
-    &["memo"],
-    &["invoice", "invoicenumber", "invoiceno"],
-    &["shipment", "shipmentid"],
-    &["leg"],
-];
-/// Without one of these columns, a row would be paid at another time, in another currency or instead
-/// of being refused. So a name that is at most [`MAX_TYPO_COUNT`] edits from an absent one is an error.
-const CRITICAL_COLUMNS: [&str; 4] =
-    ["currency", "process_after", "expires_at", "on_insufficient_funds"];
-const MAX_TYPO_COUNT: usize = 2;
-/// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
-const METADATA_PREFIX: &str = "metadata.";
-const REQUIRED_COLUMN_COUNT: usize = 3;
-const PAYEE_COLUMN: usize = 1;
-const AMOUNT_COLUMN: usize = 2;
-const CURRENCY_COLUMN: usize = 3;
-const FIRST_TEXT_COLUMN: usize = 8;
+/// The title rows, the header and the rows after it.
+type Table<'a> = (Vec<Record<'a>>, Record<'a>, Records<'a>);
 
-/// The field index of each of [`COLUMNS`].
-type ColumnIndexes = [Option<usize>; COLUMNS.len()];
-
-/// Passes each data row of `text` to `validator`. Fails only if the file as a whole is unusable.
-/// Dates without an offset are in the time zone of `now`.
-pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> Result<()> {
-    let (titles, header, records) = find_header(text, validator)?;
-    let indexes = find_columns(&header)?;
-    let (mut metadata_indexes, mut other_indexes) = (BTreeMap::new(), Vec::new());
-    for (index, name) in header.iter_fields().enumerate() {
-        if let Some(key) = find_metadata_key(name) {
-            // Metadata is free text, unless its key is the name of a checked column.
-            if find_column(key) == Some(CURRENCY_COLUMN)
-                || is_unit_name(key)
-                || is_constraint_name(key)
-            {
-                other_indexes.push(index);
-            }
-            let is_new = metadata_indexes.insert(key.to_lowercase(), index).is_none();
-            ensure!(is_new, "line {}: the column {name:?} occurs twice", header.line);
-            ensure!(
-                metadata_indexes.len() <= MAX_METADATA_COLUMNS,
-                "line {}: there are more than {MAX_METADATA_COLUMNS} metadata columns",
-                header.line
-            );
-        } else if !name.is_empty() && !indexes.contains(&Some(index)) {
-            other_indexes.push(index);
-        }
-    }
+/// Passes each data row of `text` to `validator`. Fails only if the file as a whole is unusable: with a
+/// [`ProfileDraft`] if `profile` does not describe it. Dates without an offset are in the time zone of `now`.
+pub fn read_rows(
+    text: &str,
+    profile: &Profile,
+    validator: &mut Validator,
+    now: &ZonedDateTime,
+) -> Result<()> {
+    let (titles, header, records) = find_header(text, profile, validator)?;
+    let describe_header = || format!("line {}", header.line);
+    header.check_quotes().with_context(describe_header)?;
     ensure!(
         header.iter_fields().skip(MAX_COLUMN_COUNT).all(str::is_empty),
         "line {}: there are more than {MAX_COLUMN_COUNT} columns",
         header.line
     );
-    other_indexes.extend(find_unnamed_columns(&header, &records));
-    let [payee_index, amount_index] = [PAYEE_COLUMN, AMOUNT_COLUMN]
-        .map(|column| indexes[column].expect("find_columns requires the payee and the amount"));
-    check_caption(header.get_field(amount_index), validator.currency)
-        .with_context(|| format!("line {}", header.line))?;
-    let title_error = titles
-        .iter()
-        .find_map(|title| check_caption(title.source.trim_end(), validator.currency).err());
+    let row_count = records.iter_remaining().take(MAX_ROW_COUNT + 1).count();
+    ensure!(row_count > 0, "the file has no payment below its header");
+    ensure!(row_count <= MAX_ROW_COUNT, "the file exceeds {MAX_ROW_COUNT} rows; split it");
     for title in &titles {
-        check_title_payer(title, validator)
-            .and_then(|()| check_title_scale(title.source.trim_end()))
+        check_title_scale(title.source.trim_end())
             .with_context(|| format!("line {}", title.line))?;
     }
-    let title_date = find_title_date(&titles, now)?;
-    let constraints =
-        Constraints::new(&header, &records, &other_indexes, title_date, now, validator);
-    // A metadata value such as the name `Ron` is not a currency code.
-    other_indexes.retain(|&index| {
-        !find_metadata_key(header.get_field(index)).is_some_and(is_constraint_name)
-    });
-    let currency_indexes = find_currency_columns(&header, &other_indexes, records.iter_remaining());
-    let unit_indexes = Vec::from_iter(other_indexes.iter().copied().filter(|&index| {
-        let name = header.get_field(index);
-        is_unit_name(find_metadata_key(name).unwrap_or(name))
-    }));
-    let layout = Layout::new(&header, records.iter_remaining(), indexes, validator.currency);
-    let mut row_count = 0;
+
+    let date_parser = &DateParser::new(profile.date_format.as_deref(), now.date())?;
+    let columns = Classifier { profile, validator, date_parser, now }
+        .classify_columns(&header, &records, MAX_COLUMN_COUNT)
+        .with_context(describe_header)?;
+    check_declared_columns(profile, &columns).with_context(describe_header)?;
+    let fields = &index_fields(&columns)?;
+    let mut payment_date_parser = date_parser.clone();
+    let title_texts = Vec::from_iter(titles.iter().map(format_title));
+    let draft = ProfileDraft {
+        base: profile.clone(),
+        columns,
+        missing_fields: Field::REQUIRED
+            .into_iter()
+            .filter(|field| !fields.contains_key(field))
+            .collect(),
+        unclear_date: (fields.get(&Field::PaymentDate).filter(|_| profile.date_format.is_none()))
+            .and_then(|&index| infer_date_format(&mut payment_date_parser, &records, index).err()),
+        unclear_titles: list_unclear_titles(
+            &title_texts,
+            profile,
+            validator,
+            &DateParser::new(None, now.date())?,
+            now,
+        ),
+    };
+    ensure!(draft.is_complete(), draft);
+
+    let (payee_index, amount_index) = (fields[&Field::Payee], fields[&Field::Amount]);
+    let amount_name = header.get_field(amount_index);
+    check_caption(amount_name, validator.currency)
+        .and_then(|()| check_title_scale(amount_name))
+        .with_context(describe_header)?;
+    let reader = RowReader {
+        fields,
+        metadata_indexes: index_metadata(&draft.columns).with_context(describe_header)?,
+        checks: draft
+            .columns
+            .iter()
+            .filter_map(|column| Some((column, find_check(column)?)))
+            .collect(),
+        title_error: titles
+            .iter()
+            .find_map(|title| check_caption(title.source.trim_end(), validator.currency).err()),
+        date_parser,
+        payment_date_parser: &payment_date_parser,
+        now,
+    };
+    validator.titles = title_texts;
+    validator.has_date_column = fields.contains_key(&Field::PaymentDate)
+        || draft.columns.iter().any(|column| column.rule == Some(Rule::PastDate));
+    let layout = Layout::new(&header, records.iter_remaining(), fields.clone(), validator.currency);
     for record in records {
-        row_count += 1;
-        ensure!(row_count <= MAX_ROW_COUNT, "the file exceeds {MAX_ROW_COUNT} rows; split it");
-        if let Err(error) = check_structure(&record, &header, amount_index)
+        match check_structure(&record, &header, amount_index)
             .and_then(|()| check_enclosed_rows(&record, payee_index, validator))
             .and_then(|()| layout.check_row(&record, validator))
         {
-            validator.add_error(record.line, error);
-            continue;
+            Ok(()) => reader.read_row(&record, validator),
+            Err(error) => validator.add_error(record.line, error),
         }
-        let [id, payee, amount, currency, priority, process_after, expires_at, policy, texts @ ..] =
-            indexes.map(|index| index.map_or("", |index| record.get_field(index)));
-        let check_other_currencies = || {
-            title_error.iter().try_for_each(|error| bail!("the title {error}"))?;
-            currency_indexes.iter().try_for_each(|&index| {
-                check_currency_field(
-                    header.get_field(index),
-                    record.get_field(index),
-                    validator.currency,
-                )
-            })
-        };
-        let check_units = |()| {
-            unit_indexes.iter().try_for_each(|&index| {
-                let implied_currency = currency.is_empty().then_some(validator.currency);
-                check_unit_field(header.get_field(index), record.get_field(index), implied_currency)
-            })
-        };
-        let results = [
-            check_id(id),
-            if currency.is_empty() { check_other_currencies() } else { Ok(()) }
-                .and_then(check_units),
-            constraints.check_row(&record, payee, process_after, validator),
-        ];
-        for error in results.into_iter().filter_map(Result::err) {
-            validator.add_error(record.line, error);
-        }
-        let metadata = metadata_indexes
-            .iter()
-            .map(|(key, &index)| (&**key, record.get_field(index)))
-            .collect();
-        let cells = Cells {
-            id,
-            payee,
-            amount,
-            currency,
-            texts,
-            listed_invoices: &[],
-            priority,
-            process_after,
-            expires_at,
-            on_insufficient_funds: policy,
-            metadata,
-        };
-        validator.add_row(record.line, &cells);
     }
-    ensure!(row_count > 0, "the file has no payment below its header");
     Ok(())
 }
 
-fn find_metadata_key(name: &str) -> Option<&str> {
-    let (prefix, key) = name.split_at_checked(METADATA_PREFIX.len())?;
-    prefix.eq_ignore_ascii_case(METADATA_PREFIX).then_some(key)
+/// Returns an identifier that all files with the same column names as `text` share.
+pub fn compute_layout_id(text: &str, validator: &Validator) -> Result<String> {
+    let (_, header, _) = find_header(text, &Profile::default(), validator)?;
+    let names =
+        BTreeSet::from_iter(header.iter_fields().filter(|name| !name.is_empty()).map(fold_name));
+    Ok(format!("{:016x}", xxh3_64(Vec::from_iter(names).join("\n").as_bytes())))
 }
 
-/// Returns the indexes of the columns that have a value but no name, as under a merged header cell.
-fn find_unnamed_columns(header: &Record, records: &Records) -> BTreeSet<usize> {
-    let names = header.iter_fields().enumerate().take(MAX_COLUMN_COUNT);
-    let indexes = Vec::from_iter(names.filter(|(_, name)| name.is_empty()).map(|(index, _)| index));
-    let mut used_indexes = BTreeSet::new();
-    for record in records.iter_remaining().take_while(|_| !indexes.is_empty()) {
-        used_indexes.extend(indexes.iter().filter(|&&index| !record.get_field(index).is_empty()));
-    }
-    used_indexes
+/// The header is the first row that names two required columns, or else the row above the first payee.
+fn find_header<'a>(text: &'a str, profile: &Profile, validator: &Validator) -> Result<Table<'a>> {
+    let names_required_columns = |record: &Record, _: &Records| {
+        let names = record.iter_fields().take(MAX_COLUMN_COUNT);
+        let fields = names.filter_map(|name| find_field(name, profile, validator.currency));
+        fields.filter(|field| Field::REQUIRED.contains(field)).count() >= 2
+    };
+    let has_payee = |record: &Record| {
+        record
+            .iter_fields()
+            .filter_map(|field| validator.find_member(field))
+            .any(|name| name != validator.payer)
+    };
+    let precedes_payee = |record: &Record, records: &Records| {
+        record.iter_fields().filter(|field| field.contains(char::is_alphabetic)).count()
+            >= Field::REQUIRED.len()
+            && !has_payee(record)
+            && records.iter_remaining().next().is_some_and(|next| has_payee(&next))
+    };
+    split_table(text, names_required_columns)
+        .or_else(|| split_table(text, precedes_payee))
+        .context("the file has no header row with the columns id, payee and amount")
 }
 
-fn find_column(name: &str) -> Option<usize> {
-    let name = normalize_column_name(name);
-    COLUMNS.iter().position(|aliases| aliases.contains(&name.as_str()))
-}
-
-/// Returns the title rows, the first row that names two required columns, and the rows after it.
-fn find_header<'a>(
-    text: &'a str,
-    validator: &mut Validator,
-) -> Result<(Vec<Record<'a>>, Record<'a>, Records<'a>)> {
-    for delimiter in DELIMITERS {
-        let mut records = Records::new(text, delimiter);
-        let mut titles: Vec<Record> = Vec::new();
-        for record in records.by_ref().take(MAX_TITLE_ROW_COUNT) {
-            let columns = record.iter_fields().filter_map(find_column);
-            if columns.filter(|&column| column < REQUIRED_COLUMN_COUNT).count() < 2 {
-                titles.push(record);
-                continue;
+fn split_table(text: &str, is_header: impl Fn(&Record, &Records) -> bool) -> Option<Table<'_>> {
+    DELIMITERS.into_iter().find_map(|delimiter| {
+        let (mut records, mut titles) = (Records::new(text, delimiter), Vec::new());
+        while titles.len() < MAX_TITLE_ROW_COUNT {
+            let record = records.next()?;
+            if is_header(&record, &records) {
+                return Some((titles, record, records));
             }
-            for title in &titles {
-                // It may be a payment that sorting moved above the header.
-                if title.iter_fields().any(|field| validator.find_payee(field).is_ok()) {
-                    validator
-                        .warnings
-                        .push(format!("line {} is above the header and is ignored", title.line));
-                }
-            }
-            record.check_quotes().with_context(|| format!("line {}", record.line))?;
-            return Ok((titles, record, records));
+            titles.push(record);
         }
-    }
-    bail!("the file has no header row with the columns id, payee and amount")
+        None
+    })
 }
 
-fn find_columns(header: &Record) -> Result<ColumnIndexes> {
-    let mut indexes = ColumnIndexes::default();
-    for (index, name) in header.iter_fields().enumerate() {
-        let Some(column) = find_column(name) else { continue };
-        if let Some(previous) = indexes[column].replace(index) {
-            let (line, previous) = (header.line, header.get_field(previous));
-            bail!(
-                "line {line}: {previous:?} and {name:?} are both the {} column",
-                COLUMNS[column][0]
-            );
-        }
-    }
-    if let Some(column) = indexes[..REQUIRED_COLUMN_COUNT].iter().position(Option::is_none) {
-        let name = COLUMNS[column][0];
-        bail!(
-            "line {}: the header has no {name} column; id, payee and amount are required",
-            header.line
+/// Fails if a column that `profile` reads or checks is absent, because its rule would have no effect.
+fn check_declared_columns(profile: &Profile, columns: &[Column]) -> Result<()> {
+    let names = BTreeSet::from_iter(columns.iter().map(|column| fold_name(&column.name)));
+    for (name, rule) in &profile.rules {
+        ensure!(
+            *rule == Rule::Ignore || names.contains(name),
+            "the header lacks the profile's column {name:?}"
         );
     }
-    for expected in CRITICAL_COLUMNS {
-        let is_similar = |name: &&str| {
-            let [name, expected] = [name, expected].map(normalize_column_name);
-            name.len().abs_diff(expected.len()) <= MAX_TYPO_COUNT
-                && strsim::osa_distance(&name, &expected) <= MAX_TYPO_COUNT
-        };
-        if find_column(expected).is_some_and(|column| indexes[column].is_none())
-            && let Some(name) = header.iter_fields().find(is_similar)
-        {
-            bail!(
-                "line {}: the column {name:?} may be a misspelled {expected}; rename it",
-                header.line
-            );
+    Ok(())
+}
+
+/// Restricts `parser` to the format of the column at `index`. The error is a cell that does not have
+/// exactly one interpretation.
+fn infer_date_format(
+    parser: &mut DateParser,
+    records: &Records,
+    index: usize,
+) -> Result<(), String> {
+    let cells = records.iter_remaining().map(|record| record.get_field(index).to_owned());
+    let cells = BTreeSet::from_iter(cells.filter(|cell| !cell.is_empty()));
+    cells.iter().for_each(|cell| parser.restrict_formats(cell));
+    cells.into_iter().find(|cell| parser.list_interpretations(cell).len() != 1).map_or(Ok(()), Err)
+}
+
+/// Returns each metadata key with the index of its column.
+fn index_metadata(columns: &[Column]) -> Result<Vec<(&str, usize)>> {
+    let mut indexes = BTreeMap::new();
+    for Column { index, name, rule, .. } in columns {
+        if let Some(Rule::Metadata(key)) = rule {
+            ensure!(indexes.insert(&**key, *index).is_none(), "the column {name:?} occurs twice");
         }
     }
-    Ok(indexes)
+    ensure!(
+        indexes.len() <= MAX_METADATA_COLUMNS,
+        "there are more than {MAX_METADATA_COLUMNS} metadata columns"
+    );
+    Ok(indexes.into_iter().collect())
 }
 
 /// Rejects a row whose fields may not be the ones that its writer meant.
@@ -332,7 +270,8 @@ mod tests {
     }
 
     pub(super) fn validate_with(text: &str, mut validator: Validator) -> Result<Validator> {
-        read_rows(text, &mut validator, &"2027-03-05T12:00Z[UTC]".parse()?).map(|()| validator)
+        read_rows(text, &Profile::default(), &mut validator, &"2027-03-05T12:00Z[UTC]".parse()?)
+            .map(|()| validator)
     }
 
     #[test]
@@ -470,8 +409,8 @@ mod tests {
             ("payee,amount\nAcme,1\n", "no id column"),
             ("id,payee,amount_minor\na,Acme,100\n", "no amount column"),
             ("id,payee,amount,Amount\na,Acme,1,2\n", "both the amount column"),
-            ("id,payee,amount,procss_after\na,Acme,1,\n", "a misspelled process_after"),
-            ("id,payee,amount,Curency\na,Acme,1,USD\n", "a misspelled currency"),
+            ("id,payee,amount,procss_after\na,Acme,1,\n", "\"procss_after\" is unknown"),
+            ("id,payee,amount,Curency\na,Acme,1,USD\n", "\"Curency\" is unknown"),
             (HEADER, "no payment"),
         ] {
             let error = validate_text(text).err().expect(text).to_string();

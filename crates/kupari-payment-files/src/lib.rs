@@ -1,11 +1,11 @@
 //! Parses and validates CSV and pain.001 payment files, without network access.
 
 mod amount;
-#[allow(missing_docs)]
-pub mod calendar_names;
-#[allow(missing_docs)]
 pub mod csv_file;
+mod dates;
 pub mod pain_file;
+mod profile;
+mod text;
 pub mod time_zone;
 #[allow(missing_docs)]
 mod validate;
@@ -13,6 +13,8 @@ mod validate;
 use kupari_client::api::NewPayment;
 
 pub use self::pain_file::REQUESTED_TIME_KEY;
+pub use self::profile::{Profile, ProfileDraft, Question};
+pub use self::text::decode_file;
 pub use self::validate::Validator;
 
 /// One valid payment of a file.

@@ -26,7 +26,7 @@ const MESSAGE_NAMES: [&str; 3] = ["CstmrCdtTrfInitn", "pain.001.001.02", "CBIPay
 const NAMESPACE_PARTS: [&str; 2] = ["pain.001.", "CBIPaymentRequest"];
 /// The `EndToEndId` of a transaction that has none.
 const PLACEHOLDER_ID: &str = "NOTPROVIDED";
-/// The metadata key of a `ReqdExctnDt` that `--process-after` has replaced. Rows that differ only in
+/// The metadata key of a row's date that is not its `process_after`. Rows that differ only in
 /// that date thus conflict.
 pub const REQUESTED_TIME_KEY: &str = "requested_execution_time";
 /// Bounds memory. The largest file has about half as many nodes if it is indented.
@@ -197,8 +197,13 @@ impl Reader<'_> {
             (options.due_time).filter(|&time| Some(time) <= self.validator.template.process_after);
         metadata
             .extend(requested_time.map(|time| (REQUESTED_TIME_KEY.to_owned(), time.to_string())));
-        let RemittanceFields { texts, listed_invoices, omitted_items } =
+        let RemittanceFields { texts, listed_invoices, omitted_items, has_document_amounts } =
             read_remittance(transaction)?;
+        if has_document_amounts {
+            let warning =
+                "the payee will receive only the total, and not each document's RfrdDocAmt";
+            self.validator.add_warning(self.get_line(transaction), warning);
+        }
         if let Some(first) = omitted_items.first() {
             let count = omitted_items.len();
             let warning = format!(
@@ -213,11 +218,10 @@ impl Reader<'_> {
             self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
         }
         if let count @ 1.. = record_invoices(&texts, &listed_invoices, &mut metadata) {
-            let cause = format!(
-                "lists {count} invoices that exceed both the memo and the metadata, so their repeats \
-                 could not be recognized; split the transaction"
+            bail!(
+                "{count} invoices exceed both the memo and the metadata, so their repeats could not be \
+                 recognized; split the transaction"
             );
-            self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
         }
         let cells = Cells {
             id: &id,

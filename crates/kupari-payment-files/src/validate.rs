@@ -4,13 +4,12 @@ use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::tz::TimeZone;
 use kupari_client::api::{Currency, FundsPolicy, Member, NewPayment, Timestamp};
 use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::{PaymentOptions, is_path_safe};
 use kupari_types::text::normalize_text;
-use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
+use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS, format_account_id};
 
 use super::Row;
 use super::amount::{parse_amount, strip_currency};
@@ -47,9 +46,11 @@ pub struct Validator {
     pub currency: Currency,
     /// The command's options, for the fields that a file does not have.
     pub template: NewPayment,
-    /// The UTC offset with which `--process-after` was written.
-    pub schedule_zone: Option<TimeZone>,
-    /// Names are unique in lower case, so a file may spell them in any case.
+    /// The rows above the header of a CSV file.
+    pub titles: Vec<String>,
+    /// Whether a CSV column sets `process_after` or [`crate::REQUESTED_TIME_KEY`] from a date.
+    pub has_date_column: bool,
+    /// The keys are the names and the account ids, which are unique in lower case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
 }
@@ -61,8 +62,9 @@ impl Validator {
         members: Vec<Member>,
         template: NewPayment,
     ) -> Self {
-        let names =
-            members.into_iter().map(|member| (member.name.to_ascii_lowercase(), member.name));
+        let names = members.into_iter().flat_map(|Member { name, .. }| {
+            [&name, &*format_account_id(&name)].map(|key| (key.to_ascii_lowercase(), name.clone()))
+        });
         Self {
             rows: Vec::new(),
             invoice_rows: Vec::new(),
@@ -73,7 +75,8 @@ impl Validator {
             currency,
             names_by_lowercase: names.collect(),
             template,
-            schedule_zone: None,
+            titles: Vec::new(),
+            has_date_column: false,
             lines_by_id: HashMap::new(),
         }
     }
@@ -120,6 +123,17 @@ impl Validator {
     /// Returns the registered name of the member that `text` names.
     pub fn find_member(&self, text: &str) -> Option<&str> {
         self.names_by_lowercase.get(&text.to_ascii_lowercase()).map(String::as_str)
+    }
+
+    /// Returns the members whose names start with `prefix` and are longer, in order.
+    pub fn list_members_extending(&self, prefix: &str) -> Vec<&str> {
+        let prefix = prefix.to_ascii_lowercase();
+        let entries = self.names_by_lowercase.iter();
+        let entries =
+            entries.filter(|(key, _)| key.len() > prefix.len() && key.starts_with(&prefix));
+        let mut names = Vec::from_iter(entries.map(|(_, name)| name.as_str()));
+        names.sort_unstable();
+        names
     }
 
     /// Returns the registered name of another member.

@@ -5,6 +5,7 @@
 //! payer is its [`Head`], and one head per payer with its cumulative [`Totals`] is a [`Cut`].
 //! A [`Receipt`] proves one payment to anyone who has the [`Genesis`] file.
 
+mod account_id;
 mod batch;
 mod certificate;
 mod chain_tip;
@@ -31,6 +32,7 @@ pub mod text;
 mod time;
 mod totals;
 
+pub use account_id::{MAX_ACCOUNT_ID_CHARS, format_account_id};
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
 pub use chain_tip::{ChainTip, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES};

@@ -1,6 +1,7 @@
 //! Payment runs: the validation of a whole file, its submission and its result file.
 
 mod duplicates;
+mod input;
 mod preview;
 mod results;
 mod rollback;
@@ -10,16 +11,13 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{NewPayment, PaymentCheck, Status};
 use kupari_client::{MemberClient, NodeClient};
-use kupari_files::table::{decode_text, read_bytes};
-pub use kupari_payment_files::time_zone::find_offset_zone;
-use kupari_payment_files::{Row, Validator, csv_file, pain_file, time_zone};
+use kupari_files::table::read_bytes;
+use kupari_payment_files::{Row, Validator, decode_file, pain_file};
 
 use self::duplicates::{DuplicateArgs, find_duplicates};
 use self::preview::Preview;
@@ -43,6 +41,10 @@ pub struct RunArgs {
     #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
     #[arg(requires = "file", conflicts_with = "payee")]
     encoding: Option<&'static Encoding>,
+    /// A TOML file that says what the CSV columns mean. The default is the profile that a confirmed
+    /// run has saved for the same column names.
+    #[arg(long, value_name = "FILE", requires = "file", conflicts_with = "payee")]
+    profile: Option<PathBuf>,
     /// Validate the file and print its count and total, but pay nothing.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     dry_run: bool,
@@ -66,18 +68,17 @@ pub struct RunArgs {
 }
 
 /// Validates the file and, unless that fails, pays its rows. Fails unless every row is saved or
-/// scheduled, or `wait` is zero and every row is accepted. `schedule_zone` is the offset of
-/// the template's `process_after`.
+/// scheduled, or `wait` is zero and every row is accepted.
 pub async fn execute_run(
     args: &RunArgs,
     client: &MemberClient,
     template: NewPayment,
-    schedule_zone: Option<TimeZone>,
     wait: Duration,
     is_json: bool,
 ) -> Result<()> {
     let path = args.file.as_deref().context("--file is required")?;
-    let text = read_file(path, args.encoding)
+    let text = read_bytes(path)
+        .and_then(|bytes| decode_file(&bytes, args.encoding))
         .with_context(|| format!("cannot read {}", path.display()))?;
     let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
     if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
@@ -85,17 +86,13 @@ pub async fn execute_run(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
         );
     }
-    let mut validator =
-        Validator::new(&payer, currency, client.call(NodeClient::list_members).await?, template);
-    validator.schedule_zone = schedule_zone;
-    let is_xml = pain_file::is_xml(&text);
-    let zone = time_zone::find_system_zone();
-    let result = if is_xml {
-        pain_file::read_rows(&text, &mut validator, &zone)
-    } else {
-        csv_file::read_rows(&text, &mut validator, &ZonedDateTime::new(Timestamp::now(), zone))
-    };
-    result.with_context(|| path.display().to_string())?;
+    let members = client.call(NodeClient::list_members).await?;
+    let create_validator = || Validator::new(&payer, currency, members.clone(), template.clone());
+    let is_interactive = !args.yes && !args.dry_run && io::stdin().is_terminal();
+    let (validator, unsaved_profile) =
+        input::validate_file(&text, create_validator, args.profile.as_deref(), is_interactive)
+            .with_context(|| path.display().to_string())?;
+    let (is_xml, has_date_column) = (pain_file::is_xml(&text), validator.has_date_column);
     let Validator { mut rows, invoice_rows, errors, warnings, suspect_lines, template, .. } =
         validator;
     print_messages("error", &errors);
@@ -108,7 +105,9 @@ pub async fn execute_run(
     print_messages("warning", &warnings);
 
     let mut checks = preview::check_rows(client, &rows).await?;
-    if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
+    if (is_xml || has_date_column)
+        && preview::restore_submitted_options(&mut rows, &checks, &template, is_xml)
+    {
         checks = preview::check_rows(client, &rows).await?;
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
@@ -157,6 +156,7 @@ pub async fn execute_run(
         args.duplicates.check_overrides(&rows, &duplicates)?;
     }
 
+    unsaved_profile.map(input::UnsavedProfile::save).transpose()?;
     let result_file = ResultFile::create(&result_path, path)?;
     let (outcomes, submit_result) =
         submit::submit_rows(client, &rows, &checks, wait, args.confirm_rolled_back).await;
@@ -180,22 +180,6 @@ fn get_default_result_path(path: &Path) -> PathBuf {
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes())
         .context("expected an encoding such as utf-8, windows-1252 or iso-8859-15")
-}
-
-fn read_file(path: &Path, encoding: Option<&'static Encoding>) -> Result<String> {
-    let bytes = read_bytes(path)?;
-    let encoding = match encoding {
-        Some(encoding) => encoding,
-        None => pain_file::find_declared_encoding(&bytes)?.unwrap_or(UTF_8),
-    };
-    // Text in another encoding is practically never valid UTF-8, and a misread id is a new id.
-    let is_misdeclared = encoding.output_encoding() != UTF_8
-        && Encoding::for_bom(&bytes).is_none()
-        && !bytes.is_ascii()
-        && str::from_utf8(&bytes).is_ok();
-    ensure!(!is_misdeclared, "the file is UTF-8, not {}; pass --encoding utf-8", encoding.name());
-    decode_text(&bytes, encoding)
-        .map_err(|error| anyhow!("{error}, or pass its --encoding, such as windows-1252"))
 }
 
 fn reject_rolled_back_rows(

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use iso_currency::{Currency as IsoCurrency, IntoEnumIterator};
 use kupari_client::api::Currency;
 use kupari_files::find_currency_symbol;
-use kupari_files::table::{DELIMITERS, Record, Records, normalize_column_name};
+use kupari_files::table::{DELIMITERS, normalize_column_name};
 
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
 /// In the singular: the fractions of a currency's unit.
@@ -122,7 +122,7 @@ fn parse_code(word: &str) -> Option<IsoCurrency> {
     informal.map(|&(_, currency)| currency).or_else(|| IsoCurrency::from_code(word))
 }
 
-fn is_unmistakable_code(word: &str) -> bool {
+pub fn is_unmistakable_code(word: &str) -> bool {
     !WORD_CODES.contains(&word) && parse_code(word).is_some()
 }
 
@@ -188,6 +188,7 @@ fn ends_with_scale(words: &[&str]) -> bool {
         .is_some_and(|code| MAJOR_CODES.contains(&&*code.to_ascii_uppercase()));
     is_prefixed_code
         || *word == "x1000"
+        || previous == "amount" && *word == "minor"
         || matches!(previous, "minor" | "smallest") && matches!(singular, "unit" | "currency")
         || !is_quantity && MINOR_UNITS.contains(&singular)
         || !is_quantity && is_magnitude && singular.len() > 2 && *word != singular
@@ -219,53 +220,16 @@ pub fn check_title_scale(title: &str) -> Result<()> {
     let cells = title.split(DELIMITERS.map(char::from)).map(strip_initial);
     ensure!(
         !has_scale(&Vec::from_iter(cells).join(" ")),
-        "the title {title:?} may give the amounts in another unit; write them like 1250.00 in the \
-         network's currency, and delete the title"
+        "{title:?} may give the amounts in another unit; write them like 1250.00 in the \
+         network's currency, and remove that unit"
     );
     Ok(())
 }
 
-/// The kinds of a column's non-empty fields.
-#[derive(Clone, Default)]
-struct FieldCounts {
-    code_count: usize,
-    other_count: usize,
-    has_major_code: bool,
-}
-
-impl FieldCounts {
-    fn add_field(&mut self, field: &str) {
-        let text = field.to_ascii_uppercase();
-        if is_unmistakable_code(&text) {
-            self.code_count += 1;
-            self.has_major_code |= MAJOR_CODES.contains(&&*text);
-        } else if text.contains(char::is_alphanumeric) && !NULL_TEXTS.contains(&&*text) {
-            self.other_count += 1;
-        }
-    }
-
-    fn is_currency_column(&self) -> bool {
-        self.other_count == 0 || self.has_major_code && self.code_count >= self.other_count
-    }
-}
-
-/// Returns those of `indexes` that have a currency, by their name or by their fields.
-pub fn find_currency_columns(header: &Record, indexes: &[usize], records: Records) -> Vec<usize> {
-    let (mut named_indexes, indexes): (Vec<usize>, Vec<usize>) =
-        indexes.iter().partition(|&&index| {
-            let name = header.get_field(index).to_lowercase();
-            CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part))
-        });
-    let mut columns = vec![FieldCounts::default(); indexes.len()];
-    for record in records.take_while(|_| !indexes.is_empty()) {
-        for (&index, counts) in indexes.iter().zip(&mut columns) {
-            counts.add_field(record.get_field(index));
-        }
-    }
-    let columns =
-        indexes.into_iter().zip(columns).filter(|(_, counts)| counts.is_currency_column());
-    named_indexes.extend(columns.map(|(index, _)| index));
-    named_indexes
+/// Returns whether the column `name` is expected to have a currency.
+pub fn is_currency_name(name: &str) -> bool {
+    let name = name.to_lowercase();
+    CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part))
 }
 
 /// Fails if `field`, which is in the currency column `name`, is another currency.
@@ -375,7 +339,7 @@ mod tests {
             ("id,payee,amount,WAERS\na,Acme,1,USD\nb,Acme,2,unknown\n", false),
             ("id,payee,amount,Payment currency\na,Acme,1,US Dollar\n", false),
             ("id,payee,amount,Waluta\na,Acme,1,zł\n", false),
-            ("id,payee,amount,Valuta\na,Acme,1,Euro\nb,Acme,2,EUR (€)\nc,Acme,3,1.3.2027\n", true),
+            ("id,payee,amount,Valuta\na,Acme,1,Euro\nb,Acme,2,EUR (€)\n", true),
             ("Due in March for all suppliers, in euros\nid,payee,amount\na,Acme,1\n", true),
             ("id,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,MAD\nc,Acme,3,HEL\n", true),
             ("Amounts in KM\nid,payee,amount\na,Acme,1\n", false),
@@ -383,12 +347,17 @@ mod tests {
             ("Distances in km, weights are in MT\nid,payee,amount\na,Acme,1\n", true),
             ("id,payee,Amount (€)*\na,Acme,1\n", true),
             ("ALL PAYMENTS IN EUR\nid,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,HEL\n", true),
-            ("USD invoices\nid,payee,amount,currency,original\na,Acme,1,EUR,USD\n", true),
+            ("USD invoices\nid,payee,amount,currency,original currency\na,Acme,1,EUR,USD\n", true),
         ] {
             let errors = validate_text(text)
                 .map_or_else(|error| vec![format!("{error:#}")], |file| file.errors);
             assert_eq!(errors.is_empty(), is_valid, "{text}: {errors:?}");
-            assert!(errors.iter().all(|error| error.contains("currency is EUR")), "{errors:?}");
+            assert!(
+                errors
+                    .iter()
+                    .all(|error| error.contains("currency is EUR") || error.contains("WAERS")),
+                "{errors:?}"
+            );
         }
     }
 }

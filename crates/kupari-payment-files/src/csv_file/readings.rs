@@ -5,14 +5,15 @@ use anyhow::{Result, ensure};
 use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
 
+use super::columns::FieldIndexes;
 use super::currencies::is_amount_unit;
-use super::{AMOUNT_COLUMN, CURRENCY_COLUMN, ColumnIndexes, FIRST_TEXT_COLUMN, PAYEE_COLUMN};
 use crate::amount::{parse_amount, strip_currency};
+use crate::profile::Field;
 use crate::validate::Validator;
 
 /// What a file as a whole shows about its columns.
 pub struct Layout {
-    indexes: ColumnIndexes,
+    indexes: FieldIndexes,
     amount_index: usize,
     payee_index: usize,
     currency: Currency,
@@ -35,11 +36,11 @@ impl Layout {
     pub fn new(
         header: &Record,
         records: Records,
-        indexes: ColumnIndexes,
+        indexes: FieldIndexes,
         currency: Currency,
     ) -> Self {
-        let [payee_index, amount_index] = [PAYEE_COLUMN, AMOUNT_COLUMN]
-            .map(|column| indexes[column].expect("the column is required"));
+        let [payee_index, amount_index] =
+            [Field::Payee, Field::Amount].map(|field| indexes[&field]);
         let (mut row_count, mut has_all_fields) = (0, true);
         let mut number_counts = vec![NumberCount::default(); header.field_count()];
         for record in records {
@@ -109,7 +110,7 @@ impl Layout {
     fn is_fixed_by_currency(&self, record: &Record, shift: usize) -> bool {
         let is_currency =
             |index| record.get_field(index).eq_ignore_ascii_case(self.currency.as_str());
-        self.indexes[CURRENCY_COLUMN].is_some_and(|index| {
+        self.indexes.get(&Field::Currency).is_some_and(|&index| {
             index > self.amount_index && is_currency(index) && !is_currency(index + shift)
         })
     }
@@ -169,13 +170,27 @@ impl Layout {
         let is_number_expected = self.is_rectangular
             && (count.beside_decimal_amounts > usize::from(has_decimals)
                 || 2 * count.in_all_rows > self.row_count);
-        let is_text_column = self.indexes[FIRST_TEXT_COLUMN..].contains(&Some(candidate_index));
+        let is_text_column =
+            Field::TEXTS.iter().any(|field| self.indexes.get(field) == Some(&candidate_index));
         match (has_decimals, candidate_has_decimals) {
-            (false, false) => !is_number_expected && is_one_cell && record.delimiter == ',',
+            (false, false) => {
+                is_one_cell
+                    && (!is_number_expected && record.delimiter == ','
+                        || self.may_continue_number_list(record))
+            }
             (false, true) => !is_number_expected || (is_text_column && record.delimiter == ','),
             (true, true) => !is_number_expected && is_text_column,
             (true, false) => false,
         }
+    }
+
+    /// Returns whether the amount and the text before it look like `Invoices 88,89`: a word, and then
+    /// two numbers of one length.
+    fn may_continue_number_list(&self, record: &Record) -> bool {
+        let [text, amount] =
+            [self.amount_index - 1, self.amount_index].map(|index| record.get_field(index));
+        text.rsplit_once(' ')
+            .is_some_and(|(_, number)| is_integer(number) && number.len() == amount.len())
     }
 }
 

@@ -103,6 +103,18 @@ fn invalid_element_is_reported_with_its_line() {
         ("Pori Warehouse", "member-2", "line 15: the creditor is both"),
         ("<Dt>2024-01-05", "<Dt>05.01.2999", "line 8: ReqdExctnDt \"05.01.2999\" is not"),
         ("<Dt>2024-01-05</Dt>", "<Date>2999-01-05</Date>", "line 8: ReqdExctnDt must have"),
+        (
+            "<Dt>2024-01-05",
+            "<Dt>2024-01-05T24:00:01",
+            "line 8: ReqdExctnDt \"2024-01-05T24:00:01\" is not",
+        ),
+        (" Ccy=\"EUR\"", "", "line 15: InstdAmt has no Ccy"),
+        (
+            "1349.50</CtrlSum><Initg",
+            "<Value>9.99</Value></CtrlSum><Initg",
+            "line 4: CtrlSum has elements",
+        ),
+        ("<Dbtr><Nm>Oulu Freight", "<Dbtr><Nm><Value>member-2</Value>", "line 8: Nm has elements"),
         (">TRF<", ">CHK<", "line 8: PmtMtd is \"CHK\""),
     ] {
         let errors = validate_text(&FILE.replacen(from, to, 1)).unwrap().errors;
@@ -122,6 +134,8 @@ fn execution_date_or_time_schedules_the_payment() {
         ("<Dt>2030-01-05</Dt>", "2030-01-04T22:00Z"),
         ("2030-07-05", "2030-07-04T21:00Z"),
         ("<Dt>2030-01-05-05:00</Dt>", "2030-01-05T05:00Z"),
+        ("<DtTm>2029-12-31T24:00:00Z</DtTm>", "2030-01-01T00:00Z"),
+        ("<DtTm>2030-03-31T24:00:00.000</DtTm>", "2030-03-31T21:00Z"),
         ("<DtTm>2030-01-05T18:00:00Z</DtTm>", "2030-01-05T18:00Z"),
         ("<DtTm>2030-01-05T18:00:00.000</DtTm>", "2030-01-05T16:00Z"),
     ] {
@@ -224,10 +238,10 @@ fn element_inside_a_remittance_text_or_around_a_value_is_an_error() {
 }
 
 #[test]
-fn every_listed_invoice_is_recognized_or_the_row_is_suspect() {
+fn every_listed_invoice_is_recognized_or_the_row_is_refused() {
     let full_metadata = (0..16).map(|index| (index.to_string(), "a".to_owned()));
     let full_template = NewPayment { metadata: full_metadata.collect(), ..NewPayment::default() };
-    for (pattern, count, template, is_suspect) in [
+    for (pattern, count, template, is_refused) in [
         ("123 #", 2, NewPayment::default(), false),
         ("RE NR 2027 / #", 2, NewPayment::default(), false),
         ("INV-#/2027", 150, NewPayment::default(), false),
@@ -240,11 +254,99 @@ fn every_listed_invoice_is_recognized_or_the_row_is_suspect() {
             (1_000..1_000 + count).map(|number| pattern.replace('#', &number.to_string()));
         let numbers = Vec::from_iter(numbers);
         let mut file = validate_with_template(&create_list_file(&numbers), template).unwrap();
-        assert_eq!(file.suspect_lines.contains_key("INV-88"), is_suspect, "{pattern} {count}");
+        let has_error = file.errors.iter().any(|error| error.contains("split the transaction"));
+        assert_eq!(has_error, is_refused, "{pattern} {count}");
+        if is_refused {
+            continue;
+        }
         let NewPayment { id, reference, memo, metadata, .. } = file.rows.remove(0).payment;
         let texts = [&*reference, &memo, "", "", ""].map(str::to_owned);
         let recognized = list_invoices(&Remittance::from_texts(id, texts), &metadata);
-        assert_eq!(numbers.iter().any(|number| !recognized.contains(number)), is_suspect);
+        assert!(numbers.iter().all(|number| recognized.contains(number)));
+    }
+}
+
+/// Returns a `Strd` element. An empty argument omits its element.
+fn format_block(code: &str, number: &str, reference: &str) -> String {
+    let wrap_text = |start: &str, text: &str, end: &str| match text {
+        "" => String::new(),
+        _ => [start, text, end].concat(),
+    };
+    let document = wrap_text("<Tp><CdOrPrtry><Cd>", code, "</Cd></CdOrPrtry></Tp>")
+        + &wrap_text("<Nb>", number, "</Nb>");
+    let children = wrap_text("<RfrdDocInf>", &document, "</RfrdDocInf>")
+        + &wrap_text("<CdtrRefInf><Ref>", reference, "</Ref></CdtrRefInf>");
+    wrap_text("<Strd>", &children, "</Strd>")
+}
+
+fn parse_remittance(xml: &str) -> RemittanceFields {
+    let text = format!("<CdtTrfTxInf><RmtInf>{xml}</RmtInf></CdtTrfTxInf>");
+    read_remittance(Document::parse(&text).unwrap().root_element()).unwrap()
+}
+
+#[test]
+fn each_invoice_is_listed_by_every_name_and_keeps_its_own_reference() {
+    for (blocks, expected_list, expected_reference) in [
+        (&[("CINV", "", "10016"), ("CINV", "", "20022")][..], "10016 20022", "10016"),
+        (&[("", "", "10016"), ("", "", "20022")], "10016 20022", "10016"),
+        (&[("CINV", "1", "10016"), ("CINV", "2", "20022")], "1 10016 2 20022", "10016"),
+        (&[("CINV", "1", "777"), ("CINV", "2", "777")], "1 2", "777"),
+        (&[("CINV", "", "10016"), ("CINV", "2", "")], "10016 2", ""),
+        (&[("DEBN", "D1", "10016"), ("CINV", "2", "20022")], "D1 10016 2 20022", "20022"),
+        (&[("CINV", "", "20022")], "20022", "20022"),
+        (&[("", "", "777")], "", "777"),
+        (&[("CINV", "2", ""), ("", "", "777")], "", "777"),
+        (&[("CREN", "CN-5", "50050"), ("CINV", "8001", "60066")], "", "60066"),
+        (&[("CREN", "CN-5", "50050"), ("CINV", "8001", "")], "", ""),
+        (&[("CREN", "", "50050"), ("CINV", "", "60066")], "60066", "60066"),
+    ] {
+        let xml =
+            blocks.iter().map(|(code, number, reference)| format_block(code, number, reference));
+        let fields = parse_remittance(&String::from_iter(xml));
+        assert_eq!(fields.listed_invoices.join(" "), expected_list, "{blocks:?}");
+        assert_eq!(fields.texts[0], expected_reference, "{blocks:?}");
+        let texts = fields.texts.join(" ");
+        assert!(
+            blocks
+                .iter()
+                .all(|(_, number, reference)| texts.contains(number) && texts.contains(reference))
+        );
+    }
+    for (xml, expected_list) in [
+        ("<Ustrd>Invoice 88</Ustrd><Ustrd>INV-89</Ustrd><Ustrd>Rent week 2</Ustrd>", "88 INV-89"),
+        (
+            "<Strd><AddtlRmtInf>Lasku 88</AddtlRmtInf></Strd><Strd><AddtlRmtInf>89</AddtlRmtInf></Strd>",
+            "88 89",
+        ),
+        ("<Ustrd>RF471234567890</Ustrd><Ustrd>Rent week 2</Ustrd>", ""),
+    ] {
+        assert_eq!(parse_remittance(xml).listed_invoices.join(" "), expected_list, "{xml}");
+    }
+}
+
+#[test]
+fn truncated_account_id_never_pays_another_member() {
+    let prefix = "northern-baltic-cold-chain-freight";
+    let [east, west] = &["east", "west"].map(|suffix| format!("{prefix}-{suffix}"));
+    let [east_id, west_id] = [east, west].map(|name| kupari_types::format_account_id(name));
+    assert_eq!([prefix.len(), east_id.len()], [kupari_types::MAX_ACCOUNT_ID_CHARS; 2]);
+    for (account_id, name, expected) in [
+        (&*east_id, "Baltic East Oy", Some(&**east)),
+        (&west_id, "Baltic West Oy", Some(west)),
+        (prefix, east, Some(east)),
+        (prefix, prefix, Some(prefix)),
+        (prefix, "Baltic East Oy", None),
+        (prefix, "member-2", None),
+        (&east_id, west, None),
+    ] {
+        let members =
+            ["member-0", "member-2", prefix, east, west].map(|name| Member { name: name.into() });
+        let mut validator =
+            Validator::new("member-0", Currency::DEFAULT, members.into(), NewPayment::default());
+        let text = FILE.replace("member-1", account_id).replace("Pori Warehouse", name);
+        read_rows(&text, &mut validator, &TimeZone::UTC).unwrap();
+        let payee = validator.errors.is_empty().then(|| &*validator.rows[0].payment.payee);
+        assert_eq!(payee, expected, "{account_id} {name}: {:?}", validator.errors);
     }
 }
 

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
-use jiff::Timestamp;
+use jiff::civil::Time;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
 use kupari_client::amount::parse_decimal;
 use quick_xml::events::Event;
 use roxmltree::Node;
@@ -31,11 +32,16 @@ pub fn parse_xml_time(text: &str, zone: &TimeZone) -> Result<Timestamp> {
         }
         _ => text,
     };
-    let pieces = Pieces::parse(text)
+    // XML Schema permits `24:00:00` for the start of the next day.
+    let is_end_of_day = text.contains("T24:");
+    let clock_text = text.replace("T24:", "T00:");
+    let pieces = Pieces::parse(&clock_text)
         .ok()
+        .filter(|pieces| !is_end_of_day || pieces.time() == Some(Time::MIN))
         .with_context(|| format!("{text:?} is not a date like 2027-01-08, or a time on one"))?;
     let zone = pieces.to_numeric_offset().map_or_else(|| zone.clone(), TimeZone::fixed);
-    convert_local_time(pieces.date().to_datetime(pieces.time().unwrap_or_default()), &zone)
+    let date = pieces.date().saturating_add(i8::from(is_end_of_day).days());
+    convert_local_time(date.to_datetime(pieces.time().unwrap_or_default()), &zone)
 }
 
 /// Converts an `xs:decimal`, in which `1.250` has one meaning, to minor units.

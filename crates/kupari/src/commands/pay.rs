@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use jiff::tz::TimeZone;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
     Currency, FundsPolicy, NewPayment, Payment, Priority, RefusalReason, Submission, Timestamp,
@@ -13,7 +12,7 @@ use kupari_client::time::parse_timestamp;
 use kupari_client::{EarlierAttempts, MemberClient};
 
 use crate::connection::ConnectionArgs;
-use crate::payment_run::{Accepted, RunArgs, execute_run, find_offset_zone, interpret_replayed};
+use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
 
 /// The longest `wait` of one request, so that a node that stops responding is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
@@ -75,8 +74,8 @@ pub struct SubmitOptions {
     #[arg(long, default_value = "normal")]
     priority: Priority,
     /// Keep the payment queued until this time, in RFC 3339. Acceptance then counts as success.
-    #[arg(long, value_name = "TIME", value_parser = parse_time_and_zone)]
-    process_after: Option<(Timestamp, Option<TimeZone>)>,
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    process_after: Option<Timestamp>,
     /// A string that never leaves the member. Repeat the option for several.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
@@ -106,16 +105,12 @@ impl SubmitOptions {
             currency: self.currency,
             on_insufficient_funds,
             priority: self.priority,
-            process_after: self.process_after.as_ref().map(|(time, _)| *time),
+            process_after: self.process_after,
             expires_at: self.expires_at,
             metadata: self.metadata.iter().cloned().collect(),
             ..NewPayment::default()
         }
     }
-}
-
-fn parse_time_and_zone(text: &str) -> Result<(Timestamp, Option<TimeZone>)> {
-    Ok((parse_timestamp(text)?, find_offset_zone(text)))
 }
 
 fn parse_metadata_entry(text: &str) -> Result<(String, String)> {
@@ -131,8 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let client = options.connection.create_client()?;
     let template = options.create_template();
-    let schedule_zone = options.process_after.and_then(|(_, zone)| zone);
-    execute_run(&payment_run, &client, template, schedule_zone, options.wait, options.json).await
+    execute_run(&payment_run, &client, template, options.wait, options.json).await
 }
 
 /// Submits one payment, waits for it and prints it. Fails unless it is saved or scheduled.

@@ -27,7 +27,8 @@ pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<Payme
 }
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
-/// the file said. Restores those in the rows that it submitted, so that they repeat without a
+/// the file said, and version 7 did not schedule a CSV row for its payment date.
+/// Restores those options in the rows that they submitted, so that they repeat without a
 /// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
 /// Also removes [`REQUESTED_TIME_KEY`] and [`INVOICE_LIST_KEY`] from the rows that an earlier version
 /// submitted without them. Returns whether any row has changed.
@@ -35,20 +36,26 @@ pub fn restore_submitted_options(
     rows: &mut [Row],
     checks: &[PaymentCheck],
     template: &NewPayment,
+    is_xml: bool,
 ) -> bool {
-    let (options, mut has_changed) = ((template.priority, template.process_after), false);
+    let mut has_changed = false;
     for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
         let Some(ListedPayment { private, timestamp, .. }) = check.existing.as_deref() else {
             continue;
         };
+        let options =
+            (if is_xml { template.priority } else { payment.priority }, template.process_after);
         if (private.priority, private.process_after) == options
             && payment.process_after <= private.process_after.max(Some(*timestamp))
         {
             has_changed |= (payment.priority, payment.process_after) != options;
             (payment.priority, payment.process_after) = options;
         }
+        let requested_time =
+            payment.metadata.get(REQUESTED_TIME_KEY).and_then(|text| text.parse().ok());
+        let is_later_payment = requested_time > private.process_after.max(Some(*timestamp));
         for key in [REQUESTED_TIME_KEY, INVOICE_LIST_KEY] {
-            if !private.metadata.contains_key(key) {
+            if !private.metadata.contains_key(key) && !is_later_payment {
                 has_changed |= payment.metadata.remove(key).is_some();
             }
         }

@@ -9,6 +9,7 @@ use std::io::{self, Write};
 
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{Direction, RemittanceDetails, StatementEntry, StatementSummary};
+use kupari_types::format_account_id;
 use quick_xml::escape::escape;
 
 use super::describe_closing;
@@ -17,7 +18,6 @@ use crate::reports::{IndexView, Period};
 
 /// The schema gives amounts and sums 18 digits.
 const AMOUNT_LIMIT: u128 = 10u128.pow(18);
-const MAX_ACCOUNT_ID_CHARS: usize = 34;
 const MAX_IDENTIFIER_CHARS: usize = 35;
 
 /// Returns the sums of the credit entries, of the debit entries and of all entries.
@@ -74,10 +74,11 @@ pub(super) fn write_document(
             "<FrToDt><FrDtTm>{opened_at}</FrDtTm><ToDtTm>{settled_at}</ToDtTm></FrToDt>"
         )?;
     }
+    let account_id = format_account_id(member);
     // A member's name has no character that needs escaping.
     writeln!(
         output,
-        "<Acct><Id><Othr><Id>{member:.MAX_ACCOUNT_ID_CHARS$}</Id></Othr></Id><Ccy>{currency}</Ccy>\
+        "<Acct><Id><Othr><Id>{account_id}</Id></Othr></Id><Ccy>{currency}</Ccy>\
          <Ownr><Nm>{member}</Nm></Ownr><Svcr><FinInstnId><Nm>Kupari</Nm>\
          <Othr><Id>kupari-{network_prefix}</Id></Othr></FinInstnId></Svcr></Acct>"
     )?;
@@ -136,6 +137,7 @@ fn write_entry(
         // OFX converters need a reference for every entry.
         write!(output, "<AcctSvcrRef>S{}-{entry_number}</AcctSvcrRef>", statement.number)?;
     }
+    let account_id = format_account_id(counterparty);
     let id = entry.id.as_deref();
     let short_id = id.filter(|id| id.chars().count() <= MAX_IDENTIFIER_CHARS);
     write!(
@@ -144,7 +146,7 @@ fn write_entry(
          <Prtry><Cd>{kind}</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>\
          <Refs><EndToEndId>{}</EndToEndId></Refs>\
          <RltdPties><{role}><Pty><Nm>{counterparty}</Nm></Pty></{role}><{role}Acct><Id><Othr>\
-         <Id>{counterparty:.MAX_ACCOUNT_ID_CHARS$}</Id></Othr></Id></{role}Acct></RltdPties>",
+         <Id>{account_id}</Id></Othr></Id></{role}Acct></RltdPties>",
         escape_text(short_id.unwrap_or("NOTPROVIDED"))
     )?;
     write_remittance(entry, output)?;

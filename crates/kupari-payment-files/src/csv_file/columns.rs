@@ -1,0 +1,233 @@
+//! Assigns a rule to each column: that of the profile, a built-in one, or a proposal.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Result, bail};
+use jiff::ZonedDateTime;
+use kupari_client::api::Currency;
+use kupari_files::table::{Record, Records};
+
+use super::currencies::{is_currency_name, is_unit_name, is_unmistakable_code};
+use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
+use crate::dates::DateParser;
+use crate::profile::{Column, Field, Profile, Rule, find_metadata_key, fold_name};
+use crate::validate::Validator;
+
+const MAX_SAMPLE_COUNT: usize = 5;
+
+/// The index of the column that sets each field.
+pub type FieldIndexes = BTreeMap<Field, usize>;
+
+/// Returns the field that a column `name` sets, by `profile` or by its built-in meaning.
+pub fn find_field(name: &str, profile: &Profile, currency: Currency) -> Option<Field> {
+    match profile.rules.get(&fold_name(name)) {
+        Some(Rule::Field(field)) => Some(*field),
+        Some(_) => None,
+        None => {
+            let term = normalize_term(name);
+            let is_amount = (term.strip_prefix("amount"))
+                .is_some_and(|code| code.eq_ignore_ascii_case(currency.as_str()));
+            VOCABULARY.find_field(&term).or(is_amount.then_some(Field::Amount))
+        }
+    }
+}
+
+/// Returns the fields that `columns` set without proposals. Fails if two columns set the same.
+pub fn index_fields(columns: &[Column]) -> Result<FieldIndexes> {
+    let mut columns_by_field = BTreeMap::new();
+    for column in columns.iter().filter(|column| !column.is_unknown) {
+        if let Some(Rule::Field(field)) = column.rule
+            && let Some(previous) = columns_by_field.insert(field, column)
+        {
+            bail!("{:?} and {:?} are both the {field} column", previous.name, column.name);
+        }
+    }
+    Ok(columns_by_field.into_iter().map(|(field, column)| (field, column.index)).collect())
+}
+
+/// What the cells of one column have in common.
+#[derive(Default)]
+struct ValueSummary {
+    samples: Vec<String>,
+    has_blocking_value: bool,
+    has_digit: bool,
+    has_non_integer: bool,
+    has_non_member: bool,
+    differs_from_amount: bool,
+    /// Whether a cell is unreadable as a date, or may be in the future.
+    has_non_past_date: bool,
+}
+
+/// The inputs of [`Classifier::classify_columns`].
+pub struct Classifier<'a> {
+    pub profile: &'a Profile,
+    pub validator: &'a Validator,
+    pub date_parser: &'a DateParser,
+    pub now: &'a ZonedDateTime,
+}
+
+impl Classifier<'_> {
+    /// Returns each of the first `column_count` columns that has a name or a value.
+    pub fn classify_columns(
+        &self,
+        header: &Record,
+        records: &Records,
+        column_count: usize,
+    ) -> Result<Vec<Column>> {
+        let mut columns = self.list_named_columns(header, column_count);
+        let fields = index_fields(&columns)?;
+        let summaries =
+            self.summarize_values(&columns, records, fields.get(&Field::Amount).copied());
+        let is_foreign_layout = Field::REQUIRED.iter().any(|field| !fields.contains_key(field));
+        let mut assigned_fields = Vec::from_iter(fields.keys().copied());
+        let amount_candidate_count = (columns.iter().zip(&summaries))
+            .filter(|(column, values)| {
+                values.has_digit && may_be_amount(&normalize_term(&column.name))
+            })
+            .count();
+        for (column, values) in columns.iter_mut().zip(summaries) {
+            if column.rule.is_some() {
+                continue;
+            }
+            let name = header.get_field(column.index);
+            let term = normalize_term(name);
+            let proposed_field = VOCABULARY.find_proposed_field(&term).filter(|field| {
+                is_foreign_layout
+                    && !assigned_fields.contains(field)
+                    && (*field != Field::Amount || amount_candidate_count == 1)
+                    && (*field != Field::Payee || !values.has_non_member)
+            });
+            assigned_fields.extend(proposed_field);
+            let built_in_rule = find_built_in_rule(name, column.index, &values)
+                .filter(|_| proposed_field.is_none());
+            column.is_unknown = built_in_rule.is_none();
+            column.rule = built_in_rule
+                .or(proposed_field.map(Rule::Field))
+                .or_else(|| self.propose_rule(&term, &values));
+            column.samples = values.samples;
+        }
+        Ok(columns)
+    }
+
+    /// Returns the columns, with the rules that do not depend on their values.
+    fn list_named_columns(&self, header: &Record, column_count: usize) -> Vec<Column> {
+        let mut used_names = HashSet::new();
+        let names = header.iter_fields().take(column_count).enumerate();
+        let mut columns = Vec::from_iter(names.map(|(index, name)| {
+            let name = match !name.is_empty() && used_names.insert(fold_name(name)) {
+                true => name.to_owned(),
+                false => format!("{name} #{}", index + 1).trim_start().to_owned(),
+            };
+            let rule = self.profile.rules.get(&fold_name(&name)).cloned();
+            Column { index, name, rule, is_unknown: false, samples: Vec::new() }
+        }));
+        let declared_rules =
+            Vec::from_iter(columns.iter().filter_map(|column| column.rule.clone()));
+        for column in columns.iter_mut().filter(|column| column.rule.is_none()) {
+            let name = header.get_field(column.index);
+            let field = find_field(name, &Profile::default(), self.validator.currency);
+            column.rule = match field.map(Rule::Field) {
+                // The profile takes the field from another column.
+                Some(rule) if declared_rules.contains(&rule) => Some(Rule::Ignore),
+                Some(rule) => Some(rule),
+                None => find_metadata_key(name).map(|key| Rule::Metadata(key.to_lowercase())),
+            };
+        }
+        columns
+    }
+
+    /// Returns a summary for each of `columns`, which is empty if the column has a rule.
+    fn summarize_values(
+        &self,
+        columns: &[Column],
+        records: &Records,
+        amount_index: Option<usize>,
+    ) -> Vec<ValueSummary> {
+        let mut summaries = Vec::from_iter(columns.iter().map(|_| ValueSummary::default()));
+        let is_needed = columns.iter().any(|column| column.rule.is_none());
+        for record in records.iter_remaining().take_while(|_| is_needed) {
+            let amount = amount_index.map(|index| record.get_field(index));
+            let unassigned = columns.iter().zip(&mut summaries).take(record.field_count() + 1);
+            for (column, summary) in unassigned.filter(|(column, _)| column.rule.is_none()) {
+                let cell = record.get_field(column.index);
+                summary.differs_from_amount |= Some(cell) != amount;
+                if !cell.is_empty() {
+                    self.add_value(summary, &cell[..cell.floor_char_boundary(MAX_TERM_BYTES)]);
+                }
+            }
+        }
+        summaries
+    }
+
+    fn add_value(&self, summary: &mut ValueSummary, cell: &str) {
+        if summary.samples.iter().any(|sample| sample == cell) {
+            return;
+        }
+        if summary.samples.len() < MAX_SAMPLE_COUNT {
+            summary.samples.push(cell.to_owned());
+        }
+        let terms = list_terms(cell);
+        summary.has_blocking_value |= VOCABULARY.blocking_values.contains(&terms.concat())
+            || VOCABULARY.starts_with_blocking_phrase(&terms);
+        summary.has_digit |= cell.contains(char::is_numeric);
+        summary.has_non_integer |= cell.parse::<u32>().is_err();
+        summary.has_non_member |= self.validator.find_member(cell).is_none();
+        summary.has_non_past_date = summary.has_non_past_date
+            || (self.date_parser.list_interpretations(cell).last())
+                .is_none_or(|latest| latest.time.date() > self.now.date());
+    }
+
+    /// Returns `None` if ignoring the column named `term` may pay a wrong amount, or too early.
+    fn propose_rule(&self, term: &str, values: &ValueSummary) -> Option<Rule> {
+        let samples = || values.samples.iter();
+        let is_payable =
+            |value: &&String| VOCABULARY.payable_values.contains(&normalize_term(value));
+        let payable_values = Vec::from_iter(samples().filter(is_payable).cloned());
+        if !payable_values.is_empty() {
+            return Some(Rule::Require(payable_values));
+        }
+        let may_affect_payment = values.has_blocking_value
+            || VOCABULARY.condition_parts.has_substring_of(term)
+            || VOCABULARY.date_names.has_substring_of(term)
+            || may_be_amount(term)
+            || samples().any(|value| {
+                is_unmistakable_code(value)
+                    || !self.date_parser.list_interpretations(value).is_empty()
+            });
+        (!may_affect_payment).then_some(Rule::Ignore)
+    }
+}
+
+fn may_be_amount(term: &str) -> bool {
+    VOCABULARY.amount_parts.has_substring_of(term) && !VOCABULARY.is_harmless(term)
+}
+
+/// Returns the rule that the column `name` at `index` has without a profile, unless it sets a field.
+fn find_built_in_rule(name: &str, index: usize, values: &ValueSummary) -> Option<Rule> {
+    let term = normalize_term(name);
+    let is_payer_name = [&VOCABULARY.payer_names, &VOCABULARY.sender_names]
+        .iter()
+        .any(|names| VOCABULARY.is_qualified_name(names, &term));
+    if values.has_blocking_value {
+        None
+    } else if term.is_empty() {
+        let is_row_number = index == 0 && !values.has_non_integer;
+        (values.samples.is_empty() || is_row_number).then_some(Rule::Ignore)
+    } else if is_payer_name {
+        Some(Rule::Payer)
+    } else if is_currency_name(name) {
+        // `Valuta` is also the German name of the value date, and `Currency amount` is an amount.
+        (!values.has_digit).then_some(Rule::Unit)
+    } else if is_unit_name(name) {
+        Some(Rule::Unit)
+    } else if VOCABULARY.date_names.contains(&term) {
+        (!values.has_non_past_date).then_some(Rule::PastDate)
+    } else {
+        let is_harmless = match VOCABULARY.find_proposed_field(&term) {
+            Some(Field::Amount) => !values.differs_from_amount,
+            Some(_) => true,
+            None => VOCABULARY.is_harmless(&term),
+        };
+        is_harmless.then_some(Rule::Ignore)
+    }
+}

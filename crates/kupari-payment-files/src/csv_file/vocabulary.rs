@@ -1,0 +1,116 @@
+//! The built-in column names and values of `vocabulary.toml`, which documents each list.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::LazyLock;
+
+use kupari_files::table::normalize_column_name;
+use kupari_types::text::decompose_text;
+use serde::Deserialize;
+
+use crate::profile::Field;
+
+/// Bounds the work per name or value. No longer text is in the vocabulary.
+pub const MAX_TERM_BYTES: usize = 64;
+
+pub static VOCABULARY: LazyLock<Vocabulary> = LazyLock::new(|| {
+    toml::from_str(include_str!("vocabulary.toml")).expect("vocabulary.toml is valid")
+});
+
+/// Returns `text` in lower case, without diacritics, punctuation or spaces.
+pub fn normalize_term(text: &str) -> String {
+    if text.is_ascii() {
+        return normalize_column_name(text);
+    }
+    let term = normalize_column_name(&decompose_text(text));
+    term.replace('ß', "ss").replace('ø', "o").replace('ł', "l").replace('º', "")
+}
+
+/// Returns the normalized words of `text`.
+pub fn list_terms(text: &str) -> Vec<String> {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).map(normalize_term).collect()
+}
+
+/// A set of normalized terms.
+#[derive(Deserialize)]
+#[serde(from = "String")]
+pub struct Terms(HashSet<String>);
+
+impl From<String> for Terms {
+    fn from(text: String) -> Self {
+        Self(text.split_whitespace().map(normalize_term).collect())
+    }
+}
+
+impl Terms {
+    pub fn contains(&self, term: &str) -> bool {
+        self.0.contains(term)
+    }
+
+    pub fn has_substring_of(&self, term: &str) -> bool {
+        self.0.iter().any(|part| term.contains(part))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vocabulary {
+    subjects: Terms,
+    qualifiers: Terms,
+    ignored_names: Terms,
+    pub condition_parts: Terms,
+    pub amount_parts: Terms,
+    pub payable_values: Terms,
+    pub blocking_values: Terms,
+    pub date_names: Terms,
+    pub payer_names: Terms,
+    pub sender_names: Terms,
+    pub deadline_labels: Terms,
+    pub range_words: Terms,
+    fields: BTreeMap<Field, Terms>,
+    proposed_fields: BTreeMap<Field, Terms>,
+}
+
+impl Vocabulary {
+    pub fn find_field(&self, term: &str) -> Option<Field> {
+        find_key(&self.fields, term)
+    }
+
+    pub fn find_proposed_field(&self, term: &str) -> Option<Field> {
+        find_key(&self.proposed_fields, term)
+    }
+
+    /// Returns whether `term` is one of `names`, with at most one qualifier after it.
+    pub fn is_qualified_name(&self, names: &Terms, term: &str) -> bool {
+        let mut suffixes = names.0.iter().filter_map(|name| term.strip_prefix(name));
+        suffixes.any(|suffix| suffix.is_empty() || ["name", "id", "number", "no"].contains(&suffix))
+    }
+
+    /// Returns whether a column named `term` cannot affect a payment.
+    pub fn is_harmless(&self, term: &str) -> bool {
+        if term.len() > MAX_TERM_BYTES {
+            return false;
+        }
+        // By prefix length: `None` unless the prefix consists of entries, else whether one is a subject.
+        let mut prefixes = vec![Some(false)];
+        for end in 1..=term.len() {
+            let splits = (0..end).filter_map(|start| {
+                let (has_subject, part) = (prefixes[start]?, term.get(start..end)?);
+                let is_subject = self.subjects.contains(part);
+                (is_subject || self.qualifiers.contains(part)).then_some(has_subject || is_subject)
+            });
+            prefixes.push(splits.max());
+        }
+        prefixes[term.len()] == Some(true) || self.ignored_names.contains(term)
+    }
+
+    /// Returns whether `terms` start with a blocking value of several words, such as `credit note`.
+    pub fn starts_with_blocking_phrase(&self, terms: &[String]) -> bool {
+        (2..=terms.len().min(3))
+            .any(|count| self.blocking_values.contains(&terms[..count].concat()))
+    }
+}
+
+fn find_key(names: &BTreeMap<Field, Terms>, term: &str) -> Option<Field> {
+    names.iter().find(|(_, terms)| terms.contains(term)).map(|(&field, _)| field)
+}

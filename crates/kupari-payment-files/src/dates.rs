@@ -1,0 +1,176 @@
+//! The dates of a CSV file, in a declared format or in the common ones.
+
+use anyhow::{Result, ensure};
+use jiff::ToSpan;
+use jiff::civil::{Date, DateTime, Time, date};
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::tz::{Offset, TimeZone};
+use kupari_client::api::Timestamp;
+
+use crate::time_zone::convert_local_time;
+
+/// The `strptime` formats that are tried if a profile declares none.
+const COMMON_FORMATS: [&str; 24] = [
+    "%Y-%m-%d",
+    "%d.%m.%Y",
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
+    "%Y/%m/%d",
+    "%Y. %m. %d",
+    "%d. %m. %Y",
+    "%Y%m%d",
+    "%d.%m.%y",
+    "%y.%m.%d",
+    "%d/%m/%y",
+    "%m/%d/%y",
+    "%y/%m/%d",
+    "%d-%m-%y",
+    "%m-%d-%y",
+    "%y-%m-%d",
+    "%d-%b-%Y",
+    "%d-%b-%y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+];
+const TIME_FORMATS: [&str; 6] =
+    ["%I:%M:%S %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M", "%H.%M.%S", "%H.%M"];
+/// The format of a spreadsheet's day number.
+const SERIAL_FORMAT: &str = "serial";
+const SERIAL_EPOCH: Date = date(1899, 12, 30);
+/// An undeclared format with a two-digit year applies only this near to today.
+const MAX_SHORT_YEAR_DISTANCE_DAYS: i32 = 400;
+const MIN_YEAR: i16 = 1970;
+
+/// Converts a profile's `date_format`, such as `DD.MM.YYYY`, to a `strptime` format.
+pub fn convert_date_format(text: &str) -> Result<String> {
+    if text.eq_ignore_ascii_case(SERIAL_FORMAT) {
+        return Ok(SERIAL_FORMAT.to_owned());
+    }
+    let characters = Vec::from_iter(text.to_uppercase().chars());
+    let (mut format, mut letters) = (String::new(), Vec::new());
+    for run in characters.chunk_by(|left, right| left == right) {
+        let run_text = String::from_iter(run);
+        let directive = match &*run_text {
+            "D" | "DD" => "%d",
+            "M" | "MM" => "%m",
+            "MMM" => "%b",
+            "MMMM" => "%B",
+            "YY" => "%y",
+            "YYYY" => "%Y",
+            literal => {
+                format += &literal.replace('%', "%%");
+                continue;
+            }
+        };
+        format += directive;
+        letters.push(run[0]);
+    }
+    letters.sort_unstable();
+    ensure!(
+        letters == ['D', 'M', 'Y'],
+        "date_format {text:?} must be like \"DD.MM.YYYY\" or \"MM/DD/YY\", or be \"{SERIAL_FORMAT}\""
+    );
+    Ok(format)
+}
+
+/// One interpretation of a date cell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ParsedDate {
+    pub time: DateTime,
+    offset: Option<Offset>,
+}
+
+impl ParsedDate {
+    /// `zone` applies unless the cell has an offset.
+    pub fn to_timestamp(self, zone: &TimeZone) -> Result<Timestamp> {
+        convert_local_time(self.time, &self.offset.map_or_else(|| zone.clone(), TimeZone::fixed))
+    }
+}
+
+/// The formats that a column's dates may have.
+#[derive(Clone)]
+pub struct DateParser {
+    formats: Vec<String>,
+    /// `None` if the format is declared.
+    today: Option<Date>,
+}
+
+impl DateParser {
+    pub fn new(declared_format: Option<&str>, today: Date) -> Result<Self> {
+        Ok(match declared_format {
+            Some(text) => Self { formats: vec![convert_date_format(text)?], today: None },
+            None => Self { formats: COMMON_FORMATS.map(str::to_owned).into(), today: Some(today) },
+        })
+    }
+
+    /// Keeps only the formats that parse `text`, if any does: `12/28/2026` shows what `1/5/2027` means.
+    pub fn restrict_formats(&mut self, text: &str) {
+        let today = self.today;
+        if parse_iso_date(text).is_none() && !self.list_interpretations(text).is_empty() {
+            self.formats.retain(|format| parse_date(text, format, today).is_some());
+        }
+    }
+
+    /// Returns the distinct interpretations of `text`, in ascending order. ISO 8601 is always accepted.
+    pub fn list_interpretations(&self, text: &str) -> Vec<ParsedDate> {
+        if let Some(date) = parse_iso_date(text) {
+            return vec![date];
+        }
+        let dates = self.formats.iter().filter_map(|format| parse_date(text, format, self.today));
+        let mut dates = Vec::from_iter(dates);
+        dates.sort_by_key(|date| date.time);
+        dates.dedup();
+        dates
+    }
+}
+
+fn parse_iso_date(text: &str) -> Option<ParsedDate> {
+    parse_date(text, COMMON_FORMATS[0], None)
+}
+
+fn parse_date(text: &str, format: &str, today: Option<Date>) -> Option<ParsedDate> {
+    let (date, suffix) = if format == SERIAL_FORMAT {
+        (SERIAL_EPOCH.checked_add(i32::from(text.parse::<u16>().ok()?).days()).ok()?, "")
+    } else {
+        let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
+        let (date, (prefix, suffix)) = (fields.to_date().ok()?, text.split_at_checked(length)?);
+        // Without separators, a dropped leading zero would shift the digits between the fields.
+        if prefix.bytes().all(|byte| byte.is_ascii_digit())
+            && date.strftime(format).to_string() != prefix
+        {
+            return None;
+        }
+        (date, suffix)
+    };
+    let is_distant = |today: Date| (date - today).get_days().abs() > MAX_SHORT_YEAR_DISTANCE_DAYS;
+    let may_be_identifier = format.contains("%y") || format == "%Y%m%d";
+    if date.year() < MIN_YEAR || may_be_identifier && today.is_some_and(is_distant) {
+        return None;
+    }
+    let (time, offset) = parse_time_suffix(suffix.strip_prefix('.').unwrap_or(suffix))?;
+    Some(ParsedDate { time: date.to_datetime(time), offset })
+}
+
+/// Parses what follows a date: an optional time of day, and then an optional UTC offset.
+fn parse_time_suffix(suffix: &str) -> Option<(Time, Option<Offset>)> {
+    let parse_time = |format| {
+        let text = suffix.strip_prefix([' ', 'T'])?.trim_start();
+        let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
+        Some((fields.to_time().ok()?, text.get(length..)?))
+    };
+    let (time, zone) = TIME_FORMATS.into_iter().find_map(parse_time).unwrap_or((Time::MIN, suffix));
+    let offset = match zone.trim() {
+        "" => None,
+        "Z" | "UTC" | "GMT" => Some(Offset::UTC),
+        text => Some(
+            ["%:z", "%z"]
+                .iter()
+                .find_map(|format| BrokenDownTime::parse(format, text).ok()?.offset())?,
+        ),
+    };
+    Some((time, offset))
+}
