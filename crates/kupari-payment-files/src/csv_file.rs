@@ -210,7 +210,8 @@ fn index_metadata(columns: &[Column]) -> Result<Vec<(&str, usize)>> {
 fn check_structure(record: &Record, header: &Record, amount_index: usize) -> Result<()> {
     record.check_quotes()?;
     let (field_count, expected_count) = (record.field_count(), header.field_count());
-    let has_unnamed_value = (record.iter_fields().enumerate())
+    // No delimiter can shift a value into the first column, which may have unnamed row numbers.
+    let has_unnamed_value = (record.iter_fields().enumerate().skip(1))
         .any(|(index, field)| !field.is_empty() && header.get_field(index).is_empty());
     // An unquoted `12,50` or `1,250.00` shifts the later fields, of which the last may be blank.
     let next_field = record.get_field(amount_index + 1);
@@ -330,7 +331,7 @@ mod tests {
 
     #[test]
     fn amount_that_a_comma_may_have_split_or_shifted_is_rejected() {
-        let header = "id,payee,net,amount,reference,memo,leg\n";
+        let header = "id,payee,vat,amount,reference,memo,leg\n";
         for cells in [
             ",1,250.50",
             ",1,250",
@@ -413,7 +414,7 @@ mod tests {
             ("id,payee,amount,Curency\na,Acme,1,USD\n", "\"Curency\" is unknown"),
             (HEADER, "no payment"),
         ] {
-            let error = validate_text(text).err().expect(text).to_string();
+            let error = format!("{:#}", validate_text(text).err().expect(text));
             assert!(error.contains(expected), "{error}");
         }
     }

@@ -17,20 +17,3 @@ def pay_file(cluster, text, *options):
     new_balance = get_saved_balance(node)
     require_value(min(balance, new_balance) >= 0, "the balance is readable")
     return result, balance - new_balance
-
-
-def check_cases(cases):
-    """`cases` maps a name to a file's text and its allowed totals. `@` in the text becomes a unique id prefix."""
-    violations = []
-    with Cluster(options=["--replicas", "1", "--deposit", "100000000", "--block-interval", "500ms"]) as cluster:
-        for case_index, (name, (text, allowed_totals)) in enumerate(cases.items()):
-            if not name.startswith(get_argument("--case", "")):
-                continue
-            # Cases share references, which must not be the cause of a refusal.
-            options = [flag for flag in ["--allow-duplicates"] if flag in cluster.run_command("pay", "--help").stdout]
-            result, total = pay_file(cluster, text.replace("@", f"case{case_index}-"), *options)
-            errors = [line[:150] for line in result.stderr.splitlines() if line.lower().startswith("error")]
-            print_log(f"{name}: paid {total}, exit code {result.returncode}", errors[:1])
-            if total not in allowed_totals:
-                violations.append(f"{name} paid {total}, expected {allowed_totals}")
-    return "; ".join(violations)

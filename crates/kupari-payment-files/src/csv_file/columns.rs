@@ -9,6 +9,7 @@ use kupari_files::table::{Record, Records};
 
 use super::currencies::{is_currency_name, is_unit_name, is_unmistakable_code};
 use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
+use crate::amount::parse_amount;
 use crate::dates::DateParser;
 use crate::profile::{Column, Field, Profile, Rule, find_metadata_key, fold_name};
 use crate::validate::Validator;
@@ -49,6 +50,7 @@ pub fn index_fields(columns: &[Column]) -> Result<FieldIndexes> {
 #[derive(Default)]
 struct ValueSummary {
     samples: Vec<String>,
+    is_note: bool,
     has_blocking_value: bool,
     has_digit: bool,
     has_non_integer: bool,
@@ -98,7 +100,7 @@ impl Classifier<'_> {
                     && (*field != Field::Payee || !values.has_non_member)
             });
             assigned_fields.extend(proposed_field);
-            let built_in_rule = find_built_in_rule(name, column.index, &values)
+            let built_in_rule = find_built_in_rule(header, column.index, &values)
                 .filter(|_| proposed_field.is_none());
             column.is_unknown = built_in_rule.is_none();
             column.rule = built_in_rule
@@ -143,7 +145,10 @@ impl Classifier<'_> {
         records: &Records,
         amount_index: Option<usize>,
     ) -> Vec<ValueSummary> {
-        let mut summaries = Vec::from_iter(columns.iter().map(|_| ValueSummary::default()));
+        let mut summaries = Vec::from_iter(columns.iter().map(|column| ValueSummary {
+            is_note: VOCABULARY.note_parts.has_substring_of(&normalize_term(&column.name)),
+            ..ValueSummary::default()
+        }));
         let is_needed = columns.iter().any(|column| column.rule.is_none());
         for record in records.iter_remaining().take_while(|_| is_needed) {
             let amount = amount_index.map(|index| record.get_field(index));
@@ -168,7 +173,13 @@ impl Classifier<'_> {
         }
         let terms = list_terms(cell);
         summary.has_blocking_value |= VOCABULARY.blocking_values.contains(&terms.concat())
-            || VOCABULARY.starts_with_blocking_phrase(&terms);
+            || VOCABULARY.starts_with_blocking_phrase(&terms)
+            || summary.is_note
+                && self
+                    .date_parser
+                    .list_interpretations(cell)
+                    .last()
+                    .is_some_and(|latest| latest.time.date() > self.now.date());
         summary.has_digit |= cell.contains(char::is_numeric);
         summary.has_non_integer |= cell.parse::<u32>().is_err();
         summary.has_non_member |= self.validator.find_member(cell).is_none();
@@ -192,18 +203,34 @@ impl Classifier<'_> {
             || may_be_amount(term)
             || samples().any(|value| {
                 is_unmistakable_code(value)
+                    || is_number(value) && value.contains(['.', ','])
+                    || self.has_near_year(value)
                     || !self.date_parser.list_interpretations(value).is_empty()
             });
         (!may_affect_payment).then_some(Rule::Ignore)
     }
+
+    /// Returns whether a word of `text` is this year or one of the next two, as in a date in any language.
+    fn has_near_year(&self, text: &str) -> bool {
+        let mut years =
+            text.split_whitespace().filter_map(|word| word.trim_matches(['.', ',']).parse().ok());
+        years.any(|year| (self.now.year()..=self.now.year() + 2).contains(&year))
+    }
+}
+
+/// Returns whether `text` is one number, with any sign or currency.
+fn is_number(text: &str) -> bool {
+    let digits = text.trim_matches(|character: char| !character.is_ascii_digit());
+    digits.replace(',', ".").parse::<f64>().is_ok() || parse_amount(digits).is_ok()
 }
 
 fn may_be_amount(term: &str) -> bool {
     VOCABULARY.amount_parts.has_substring_of(term) && !VOCABULARY.is_harmless(term)
 }
 
-/// Returns the rule that the column `name` at `index` has without a profile, unless it sets a field.
-fn find_built_in_rule(name: &str, index: usize, values: &ValueSummary) -> Option<Rule> {
+/// Returns the rule that the column at `index` has without a profile, unless it sets a field.
+fn find_built_in_rule(header: &Record, index: usize, values: &ValueSummary) -> Option<Rule> {
+    let name = header.get_field(index);
     let term = normalize_term(name);
     let is_payer_name = [&VOCABULARY.payer_names, &VOCABULARY.sender_names]
         .iter()
@@ -222,6 +249,17 @@ fn find_built_in_rule(name: &str, index: usize, values: &ValueSummary) -> Option
         Some(Rule::Unit)
     } else if VOCABULARY.date_names.contains(&term) {
         (!values.has_non_past_date).then_some(Rule::PastDate)
+    } else if term == "state" {
+        let neighbours = [index.saturating_sub(1), index + 1]
+            .map(|index| normalize_term(header.get_field(index)));
+        neighbours
+            .iter()
+            .any(|term| VOCABULARY.address_parts.has_substring_of(term))
+            .then_some(Rule::Ignore)
+    } else if VOCABULARY.date_or_amount_suffixes.has_suffix_of(&term)
+        && values.samples.iter().any(|value| is_number(value))
+    {
+        None
     } else {
         let is_harmless = match VOCABULARY.find_proposed_field(&term) {
             Some(Field::Amount) => !values.differs_from_amount,

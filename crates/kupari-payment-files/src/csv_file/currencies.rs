@@ -14,6 +14,26 @@ const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million
 const MINOR_UNITS: [&str; 9] =
     ["cent", "eurocent", "centime", "centavo", "pence", "pennie", "öre", "øre", "rappen"];
 
+/// The words by which other European languages state a multiple or a fraction of the unit.
+const SCALE_WORDS: [&str; 16] = [
+    "tausend",
+    "tsd",
+    "milliers",
+    "migliaia",
+    "milhares",
+    "duizenden",
+    "tusental",
+    "tuhansina",
+    "tuhatta",
+    "tysiącach",
+    "centesimi",
+    "céntimos",
+    "cêntimos",
+    "centen",
+    "sentteinä",
+    "groszach",
+];
+
 /// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
 const WORD_CODES: [&str; 4] = ["ALL", "BOB", "KGS", "TOP"];
 /// Codes in common use that ISO 4217 lacks, each with the standard one.
@@ -25,8 +45,6 @@ const INFORMAL_CODES: [(&str, IsoCurrency); 4] = [
 ];
 /// Codes that are practically never anything else, such as an airport.
 const MAJOR_CODES: [&str; 6] = ["USD", "EUR", "GBP", "CHF", "JPY", "CNY"];
-/// In upper case: the texts that mean an empty field.
-const NULL_TEXTS: [&str; 5] = ["N/A", "#N/A", "NA", "NONE", "NULL"];
 /// A column with one of these in its name is expected to have a currency.
 const CURRENCY_NAME_PARTS: [&str; 8] =
     ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
@@ -164,7 +182,7 @@ pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
     let words: Vec<_> = iter_words(text).collect();
     // As in `amounts in US dollars`.
     let has_other_name = (0..words.len())
-        .filter(|&index| ["in", "currency"].contains(&&*words[index].to_lowercase()))
+        .filter(|&index| ["in", "en", "em", "currency"].contains(&&*words[index].to_lowercase()))
         .flat_map(|index| (index + 1..words.len()).take(MAX_NAME_WORD_COUNT))
         .any(|index| is_other_name(words[index], currency) && !ends_with_measure(&words[..=index]));
     ensure!(
@@ -188,6 +206,7 @@ fn ends_with_scale(words: &[&str]) -> bool {
         .is_some_and(|code| MAJOR_CODES.contains(&&*code.to_ascii_uppercase()));
     is_prefixed_code
         || *word == "x1000"
+        || !is_quantity && SCALE_WORDS.contains(word)
         || previous == "amount" && *word == "minor"
         || matches!(previous, "minor" | "smallest") && matches!(singular, "unit" | "currency")
         || !is_quantity && MINOR_UNITS.contains(&singular)

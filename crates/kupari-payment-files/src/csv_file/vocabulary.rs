@@ -47,6 +47,10 @@ impl Terms {
         self.0.contains(term)
     }
 
+    pub fn has_suffix_of(&self, term: &str) -> bool {
+        self.0.iter().any(|part| term.ends_with(part))
+    }
+
     pub fn has_substring_of(&self, term: &str) -> bool {
         self.0.iter().any(|part| term.contains(part))
     }
@@ -58,6 +62,9 @@ pub struct Vocabulary {
     subjects: Terms,
     qualifiers: Terms,
     ignored_names: Terms,
+    pub date_or_amount_suffixes: Terms,
+    pub address_parts: Terms,
+    pub note_parts: Terms,
     pub condition_parts: Terms,
     pub amount_parts: Terms,
     pub payable_values: Terms,
@@ -97,7 +104,9 @@ impl Vocabulary {
             let splits = (0..end).filter_map(|start| {
                 let (has_subject, part) = (prefixes[start]?, term.get(start..end)?);
                 let is_subject = self.subjects.contains(part);
-                (is_subject || self.qualifiers.contains(part)).then_some(has_subject || is_subject)
+                // A linking `s` cannot start a name: `Skonto` is no `Konto`.
+                (is_subject || self.qualifiers.contains(part) && (start > 0 || part != "s"))
+                    .then_some(has_subject || is_subject)
             });
             prefixes.push(splits.max());
         }

@@ -1,0 +1,182 @@
+//! Reads each CSV file in the tables of `cases/` as member-0 of a euro network, at [`NOW`].
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use encoding_rs::WINDOWS_1252;
+use jiff::ZonedDateTime;
+use kupari_client::api::{Currency, Member, NewPayment};
+use kupari_payment_files::{Profile, ProfileDraft, Validator, csv_file, decode_file};
+use serde::Deserialize;
+
+const NOW: &str = "2027-01-09T12:00Z[UTC]";
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Case {
+    file: String,
+    profile: String,
+    /// The value of `--process-after`.
+    process_after: Option<String>,
+    /// The expected minor units that are due at once.
+    paid: u64,
+    /// The expected minor units that are due later.
+    scheduled: u64,
+    /// A substring of the expected error.
+    error: Option<String>,
+}
+
+fn read_payments(text: &str, profile: &Profile, template: NewPayment) -> Result<Vec<NewPayment>> {
+    let members = (0..4).map(|index| Member { name: format!("member-{index}") });
+    let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
+    csv_file::read_rows(
+        &decode_file(text.as_bytes(), None)?,
+        profile,
+        &mut validator,
+        &NOW.parse()?,
+    )?;
+    ensure!(validator.errors.is_empty(), "{}", validator.errors.join("; "));
+    Ok(validator.rows.into_iter().map(|row| row.payment).collect())
+}
+
+/// Returns the sums that are due at once and later.
+fn compute_totals(case: &Case) -> Result<[u64; 2]> {
+    let process_after = case.process_after.as_deref().map(str::parse).transpose()?;
+    let template = NewPayment { process_after, ..NewPayment::default() };
+    let (now, mut totals) = (NOW.parse::<ZonedDateTime>()?.timestamp(), [0, 0]);
+    for payment in read_payments(&case.file, &case.profile.parse()?, template)? {
+        totals[usize::from(payment.process_after > Some(now))] += payment.amount_minor;
+    }
+    Ok(totals)
+}
+
+fn check_table(text: &str) {
+    let groups: BTreeMap<String, Vec<Case>> = toml::from_str(text).unwrap();
+    let mut failures = Vec::new();
+    for (name, cases) in &groups {
+        for (index, case) in cases.iter().enumerate() {
+            let outcome = match (compute_totals(case), &case.error) {
+                (Ok(totals), None) if totals == [case.paid, case.scheduled] => continue,
+                (Err(error), Some(expected)) if format!("{error:#}").contains(expected) => continue,
+                (Ok([paid, scheduled]), _) => format!("paid {paid}, scheduled {scheduled}"),
+                (Err(error), _) => format!("{error:#}"),
+            };
+            failures.push(format!("{name}[{index}]: {outcome}"));
+        }
+    }
+    assert!(!groups.is_empty() && failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+#[test]
+fn realistic_exports_are_read_or_refused_with_their_cause() {
+    check_table(include_str!("cases/exports.toml"));
+}
+
+#[test]
+fn formerly_misread_files_are_read_or_refused_with_their_cause() {
+    check_table(include_str!("cases/regressions.toml"));
+}
+
+fn read_with_profile(text: &str, profile: &Profile) -> Result<Vec<NewPayment>> {
+    read_payments(text, profile, NewPayment::default())
+}
+
+fn read_with_column(name: &str, cell: &str) -> Result<Vec<NewPayment>> {
+    read_with_profile(
+        &format!("id;payee;amount;{name}\na;member-1;1,00;{cell}\n"),
+        &Profile::default(),
+    )
+}
+
+#[test]
+fn only_harmless_column_names_need_no_profile() {
+    let names: BTreeMap<String, String> =
+        toml::from_str(include_str!("cases/column_names.toml")).unwrap();
+    for (kind, is_harmless) in [("harmless", true), ("unknown", false)] {
+        let mut names = Vec::from_iter(names[kind].trim().split(['|', '\n']));
+        names.retain(|name| match read_with_column(name, "2031-03-15") {
+            Ok(_) => !is_harmless,
+            Err(error) => {
+                is_harmless || !error.is::<ProfileDraft>() || !error.to_string().contains(name)
+            }
+        });
+        assert_eq!(names, [""; 0], "{kind}");
+    }
+}
+
+#[test]
+fn same_id_with_another_date_is_another_request() {
+    for name in ["Payment date", "Maksupäivä", "Date"] {
+        let [first, respelled, second] = ["2026-12-28", "28.12.2026", "2027-01-04"]
+            .map(|date| read_with_column(name, date).unwrap());
+        assert!(first == respelled && first != second, "{name}");
+    }
+}
+
+#[test]
+fn unedited_draft_is_usable_only_if_nothing_suggests_another_payment() {
+    for (name, cell, is_paid) in [
+        ("Colour", "blue", true),
+        ("Colour", "\"a\n[columns]\u{1b}\"", true),
+        ("Status", "Approved", true),
+        ("Status", "Awaiting review", false),
+        ("Status", "Approved\nb;member-1;2,00;Query", false),
+        ("Document type", "Invoice\nb;member-1;2,00;Credit note", false),
+        ("Belegart", "KG", false),
+        ("Zahlsperre", "", false),
+        ("Flag", "On hold", false),
+        ("Amount to pay", "0,40", false),
+        ("Fizetendő", "0,40", false),
+        ("Termin", "15.03.2027", false),
+        ("Dies", "15 Martius 2028", false),
+        ("WAERS", "USD", false),
+    ] {
+        let text = format!("id;payee;amount;{name}\na;member-1;1,00;{cell}\n");
+        let draft: ProfileDraft = read_with_column(name, cell).unwrap_err().downcast().unwrap();
+        let result = draft.to_toml().parse().and_then(|profile| read_with_profile(&text, &profile));
+        assert_eq!(result.is_ok(), is_paid, "{}{result:?}", draft.to_toml());
+    }
+}
+
+#[test]
+fn answers_complete_a_profile_that_reads_the_next_file() {
+    let text = "Run 12.03.2027\nKey no;Vendor;Amount;Amount to pay;Status;Pay date\n\
+                a;member-1;10,00;4,00;Approved;04/01/2027\n";
+    let mut profile = Profile::default();
+    for answer in ["key NO", "amount", "DD/MM/YYYY", "ignore"] {
+        let draft: ProfileDraft =
+            read_with_profile(text, &profile).unwrap_err().downcast().unwrap();
+        profile = draft.accept_proposals();
+        draft.find_question().unwrap().apply_answer(answer, &mut profile).unwrap();
+    }
+    let saved_profile = profile.to_toml().parse().unwrap();
+    let payment =
+        read_with_profile(&text.replace("12.03", "9.4"), &saved_profile).unwrap().remove(0);
+    assert_eq!(
+        (payment.amount_minor, payment.process_after),
+        (400, "2027-01-04T00:00Z".parse().ok())
+    );
+    assert!(read_with_profile(&text.replace("Approved", "Query"), &saved_profile).is_err());
+}
+
+#[test]
+fn utf8_file_is_refused_under_another_encoding() {
+    let error =
+        decode_file("id,payee,amount\nMüller-7,member-1,5.00\n".as_bytes(), Some(WINDOWS_1252));
+    assert!(error.unwrap_err().to_string().contains("the file is UTF-8"));
+}
+
+#[test]
+fn fuzz_titles_dates_and_profile() {
+    let text = "Erä: 1.1.-31.3.2027\nid;payee;amount;Pay date;Tila\na;member-1;1,00;4.1.2027 9.30 +02:00;OK\n";
+    let profile = "date_format = \"D.M.YYYY\"\n[columns]\nTila = { require = [\"OK\"] }\n";
+    let mutate = kupari_types::testing::iter_text_mutations;
+    let inputs = mutate(text).map(|text| (text, profile.to_owned()));
+    for (text, profile) in inputs.chain(mutate(profile).map(|profile| (text.to_owned(), profile))) {
+        let payments = profile.parse().and_then(|profile| read_with_profile(&text, &profile));
+        assert!(
+            payments.iter().flatten().all(|payment| payment.amount_minor > 0),
+            "{text:?} {profile:?}"
+        );
+    }
+}
