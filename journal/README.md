@@ -9,6 +9,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
+- [Column profiles](decisions/column-profiles.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
 - [One duplicate rule](decisions/duplicate-rule.md)

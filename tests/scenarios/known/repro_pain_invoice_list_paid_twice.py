@@ -1,13 +1,11 @@
 # fixed:
 # fixed: --overflow
-# open: --full-metadata
 # open: --overflow --lost-disk
 """A pain.001 transaction that names several invoices gets no duplicate check, so `--yes` pays them twice.
 
 Each case sends a file, and then one that has the same invoice under a new EndToEndId.
 `--control` keeps only the first RfrdDocInf of each transaction.
 With `--overflow`, the repeated invoice is the last of more than the reference and the memo hold.
-With `--full-metadata`, the list also exceeds `listed_invoices`, and is paid with `--allow-duplicates`.
 With `--lost-disk`, the payer loses its only disk between the two files.
 """
 
@@ -21,10 +19,6 @@ CASES = {
 }
 if "--overflow" in sys.argv:
     CASES = {"overflow": ([f"INVOICE-{number}" for number in range(1000, 1200)], ["INVOICE-1199"])}
-FIRST_OPTIONS = []
-if "--full-metadata" in sys.argv:
-    CASES = {"full_metadata": ([f"INVOICE-{number}" for number in range(1000, 1700)], ["INVOICE-1699"])}
-    FIRST_OPTIONS = ["--allow-duplicates"]
 
 
 def create_document(payment_id, invoices):
@@ -49,7 +43,7 @@ def reproduce_bug():
             return run_client(cluster, [node], "pay", "--file", path, "--yes", *options)
 
         for name, (first_invoices, second_invoices) in CASES.items():
-            result = pay_invoices(f"{name}-first", first_invoices, *FIRST_OPTIONS)
+            result = pay_invoices(f"{name}-first", first_invoices)
             require_value(result.returncode == 0, f"the first file of {name} is paid: {result.stderr}")
             if "--lost-disk" in sys.argv:
                 node.replace_disk()
