@@ -21,6 +21,7 @@ def reproduce_bug() -> str | None:
     nodes = cluster.members[0]
     intact_node, restored_node = nodes[0], nodes[-1]
     start_with_faketime(cluster, intact_node, "+0" if IS_CONTROL else "+1h")
+    cluster.expects_lost_ids = IS_RECONCILED
     with cluster:
         payee, due_time = "ledger" if IS_RECONCILED else "member-1", format_time(time.time() + 86400)
         if HAS_CONFLICT:
