@@ -224,7 +224,7 @@ def restore_ledger(devnet: Devnet, members: list[int]) -> None:
     devnet.run_command(f"devnet restart --wait 1s --node {' '.join(map(str, members))}")
     ledger = devnet.read_manifest()["ledger"]
     shutil.rmtree(ledger["data_directory"])
-    command = [str(devnet.binary), "ledger", "restore", "--config", ledger["config_file"], f"--members={len(members)}"]
+    command = [str(devnet.binary), "ledger", "restore", "--config", ledger["config_file"], "--members=2"]
     subprocess.run(command, env=os.environ | PAST_CLOCK_ENVIRONMENT, check=True, timeout=TIMEOUT_SECONDS)
 
 

@@ -40,7 +40,7 @@ pub(crate) use self::access::AccessControl;
 use self::access::{Reader, identify_sender, require_reader};
 use self::capacity::Capacity;
 use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
-use self::problem::ApiError;
+pub(crate) use self::problem::ApiError;
 pub(crate) use self::restore::create_restore_router;
 pub(crate) use self::server::{accept_connections, accept_socket};
 pub(crate) use self::tls::{TlsIdentity, create_tls_acceptor};

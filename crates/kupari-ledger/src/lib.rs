@@ -2,6 +2,7 @@
 
 mod clock;
 mod config;
+mod first_block;
 mod http;
 mod mirror;
 mod producer;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use kupari_pool::bind_listener;
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
@@ -22,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::config::{Config, MirrorConfig};
+pub use self::first_block::mark_new_network;
 pub use self::mirror::run_mirror;
 use self::producer::Producer;
 pub use self::restore::{RestoreOptions, RestoreSummary, restore_directory};
@@ -42,10 +45,21 @@ pub async fn run_ledger(config: &Config) -> Result<()> {
     let shared = producer.get_shared();
     shared.rollback.check_marker(&shared.get_publication().view)?;
     let endpoint = Endpoint::bind(config, &committee, &keys)?;
-    let router = http::create_router(endpoint.access.clone(), shared.clone());
+    let mut router = http::create_router(endpoint.access.clone(), shared.clone());
+    let needs_founders = first_block::needs_founders(&shared, &config.data_directory);
+    if needs_founders {
+        router = router.layer(from_fn_with_state(shared.clone(), first_block::require_block));
+    }
+    let produce_blocks = async {
+        if needs_founders {
+            first_block::wait_for_founders(&shared).await;
+        }
+        producer.run(&config.data_directory).await
+    };
     tokio::select! {
         never = endpoint.serve(router) => match never {},
-        result = producer.run(&config.data_directory) => result,
+        result = produce_blocks => result,
+        Err(error) = first_block::remove_marker(&shared, &config.data_directory) => Err(error),
         Err(error) = shared.store.run_repairs() => Err(error),
         result = shared.rollback.wait_for_rollback() => result,
     }

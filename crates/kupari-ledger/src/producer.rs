@@ -122,6 +122,11 @@ impl Shared {
         self.lock_followers().insert(member);
     }
 
+    /// Returns the number of members that have asked for an update since the previous block started.
+    pub(crate) fn count_followers(&self) -> usize {
+        self.lock_followers().len()
+    }
+
     fn lock_followers(&self) -> MutexGuard<'_, MemberSet> {
         self.followers.lock().expect("no holder of the followers panics")
     }

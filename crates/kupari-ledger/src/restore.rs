@@ -6,6 +6,8 @@
 
 mod collector;
 mod directory;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -169,7 +169,10 @@ impl Creator<'_> {
             listen_address: get_listen_address(host, port),
         };
         let directory = self.options.resolve_directory(self.root, host);
-        create_server(&directory, self.options, Process::for_ledger, host, port, &config)
+        let server =
+            create_server(&directory, self.options, Process::for_ledger, host, port, &config)?;
+        kupari_ledger::mark_new_network(&Process::for_ledger(&directory).get_data_directory())?;
+        Ok(server)
     }
 
     /// Writes one new key to `key_file` in the directory of each host of `servers`.

@@ -11,7 +11,7 @@ use kupari_types::ledger::Credential;
 use kupari_types::ledger::api::Problem;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ApiError {
+pub(crate) enum ApiError {
     #[error(transparent)]
     Admission(#[from] AdmissionError),
     #[error("{0}")]
@@ -40,6 +40,11 @@ pub(super) enum ApiError {
     Restoring,
     #[error("the ledger's data directory is being restored, which needs this node's cuts")]
     CutRequired,
+    #[error(
+        "the ledger has no block, and waits for a quorum of members to confirm that the network is new; \
+         if both copies were lost, run kupari ledger restore"
+    )]
+    AwaitingMembers,
     #[error("the ledger has lost block {0}, and stops until its data directory is restored")]
     RolledBack(u64),
     #[error("the ledger cannot confirm its latest block: {0}")]
@@ -94,6 +99,7 @@ impl IntoResponse for ApiError {
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
+            Self::AwaitingMembers => (StatusCode::SERVICE_UNAVAILABLE, "awaiting_members", true),
             Self::CutRequired => (StatusCode::SERVICE_UNAVAILABLE, Problem::CUT_REQUIRED, true),
             Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),

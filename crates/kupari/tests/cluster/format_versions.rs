@@ -2,6 +2,7 @@
 
 mod released_devnet;
 mod released_locks;
+mod released_restore;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -68,7 +68,7 @@ pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value
     (cluster, expected)
 }
 
-async fn start_devnet(cluster: &Cluster) {
+pub(super) async fn start_devnet(cluster: &Cluster) {
     let directory = cluster.directory().to_str().unwrap();
     expect_success(run_kupari(["devnet", "up", "--directory", directory]).await);
 }
@@ -83,7 +83,7 @@ fn parse_amount(value: &Value) -> i64 {
 
 /// Asserts that `actual` has every value of `expected`. Later versions may add fields. An expected
 /// object may stand for some elements of an array, by index.
-fn assert_contains(actual: &Value, expected: &Value, path: &str) {
+pub(super) fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     match expected {
         Value::Object(fields) => {
             for (key, value) in fields {
@@ -112,7 +112,7 @@ async fn fetch_json(cluster: &Cluster, node: NodeId, path: &str) -> Value {
     fetch_url(&url, Some(cluster.get_token(node.member))).await
 }
 
-async fn fetch_events(cluster: &Cluster, node: NodeId, after: &str) -> Vec<Value> {
+pub(super) async fn fetch_events(cluster: &Cluster, node: NodeId, after: &str) -> Vec<Value> {
     let (mut events, mut cursor) = (Vec::new(), after.to_owned());
     loop {
         let page =
@@ -159,7 +159,7 @@ async fn check_released_answers(cluster: &Cluster, node: NodeId, expected: &Valu
 
 /// Settles, and waits until each member's funds on the ledger have changed by `changes`. A closing
 /// account may have been paid out meanwhile.
-async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64; 4]) {
+pub(super) async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64; 4]) {
     let get_funds = |account: &Value| {
         parse_amount(&account["settled_minor"]) + parse_amount(&account["withdrawn_minor"])
     };

@@ -132,12 +132,7 @@ async fn ledger_without_any_backup_is_restored_from_restarted_nodes() {
     run_json_as_member(&cluster, 2, &["settle"]).await;
     wait_for_settled_balance(&cluster, 2, DEPOSIT - 7).await;
     let before = cluster.ledger().get_view().await.unwrap();
-    let client = cluster.create_client(2);
-    wait_until("a member has the settlement's block", async || {
-        let balance = client.call(|node| node.get_balance()).await.ok();
-        balance.filter(|balance| balance.ledger_height >= before.height)
-    })
-    .await;
+    wait_for_observed_block(&cluster, 2, before.height).await;
     cluster.pay("unsettled", 0, 1, DEPOSIT + TOP_UP).await;
     cluster.kill_ledger().unwrap();
     fs::remove_dir_all(cluster.get_ledger_process().get_data_directory()).unwrap();
@@ -152,4 +147,82 @@ async fn ledger_without_any_backup_is_restored_from_restarted_nodes() {
     assert!(after.may_follow(&before) && after.settlement_count > before.settlement_count);
     let get_funds = |account: &AccountView| (account.wallet, account.deposited, account.withdrawn);
     assert!(after.accounts.iter().map(get_funds).eq(before.accounts.iter().map(get_funds)));
+}
+
+async fn lose_both_copies(cluster: &Cluster) {
+    cluster.wipe_role(LedgerRole::Primary).unwrap();
+    empty_mirror(cluster).await;
+}
+
+async fn wait_for_observed_block(cluster: &Cluster, member: u16, height: u64) {
+    let client = cluster.create_client(member);
+    wait_until(&format!("member {member} has block {height}"), async || {
+        let balance = client.call(|node| node.get_balance()).await.ok();
+        balance.filter(|balance| balance.ledger_height >= height)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_empty_disks_show_no_balance_until_the_members_prove_the_loss() {
+    let cluster = Cluster::start(4).await;
+    for member in 0..4 {
+        wait_for_observed_block(&cluster, member, 1).await;
+    }
+    let (wiped_nodes, nodes) = (kill_members(&cluster, 0..2), kill_members(&cluster, 2..4));
+    lose_both_copies(&cluster).await;
+    cluster.wipe(&wiped_nodes).unwrap();
+    cluster.restart(&wiped_nodes).await.unwrap();
+    let restart_members = async {
+        let error = wait_until("the ledger listens", async || {
+            match cluster.ledger().get_accounts().await.unwrap_err() {
+                LedgerError::Refused(problem) => Some(problem),
+                _ => None,
+            }
+        });
+        assert_eq!(error.await.code, "awaiting_members");
+        cluster.restart(&nodes).await.unwrap();
+    };
+    tokio::join!(assert_ledger_fails(&cluster), restart_members);
+}
+
+/// Only member 0 sees the block of a deposit and its settlement, and it is down during the restore.
+#[tokio::test]
+async fn member_with_a_discarded_block_waits_until_its_deposit_is_repeated() {
+    let cluster = Cluster::start(4).await;
+    for member in 1..4 {
+        wait_for_observed_block(&cluster, member, 1).await;
+    }
+    let nodes = kill_members(&cluster, 1..4);
+    let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
+    execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    let lost = wait_for_view(&cluster, "it has settled", |view| view.settlement_count > 0).await;
+    wait_for_observed_block(&cluster, 0, lost.height).await;
+    let late_nodes = kill_members(&cluster, [0]);
+    let lost_height = cluster.ledger().get_view().await.unwrap().height;
+    lose_both_copies(&cluster).await;
+    cluster.restart(&nodes).await.unwrap();
+    run_restore(&cluster).await;
+    wait_for_view(&cluster, "the chain is longer", |view| view.height > lost_height).await;
+
+    cluster.restart(&late_nodes).await.unwrap();
+    let client = cluster.create_node_client(late_nodes[0]);
+    wait_until("the late member reports its block", async || {
+        let status = serde_json::to_string(&client.get_status().await.ok()?).unwrap();
+        status.contains("a restore of the ledger has discarded block").then_some(())
+    })
+    .await;
+    cluster.pay("meanwhile", 1, 2, 7).await;
+    run_json_as_member(&cluster, 1, &["settle"]).await;
+    wait_for_settled_balance(&cluster, 2, DEPOSIT + 7).await;
+    wait_for_settled_balance(&cluster, 0, DEPOSIT).await;
+
+    let height = execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    wait_for_observed_block(&cluster, 0, height).await;
+    cluster.pay("spent", 0, 3, DEPOSIT + TOP_UP).await;
+    wait_until("the deposit is spent once", async || {
+        run_json_as_member(&cluster, 3, &["settle"]).await;
+        (cluster.ledger().get_view().await.ok()?.accounts[0].settled == 0).then_some(())
+    })
+    .await;
 }

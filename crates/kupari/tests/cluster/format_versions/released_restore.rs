@@ -1,0 +1,38 @@
+//! Upgrades devnets whose ledger data version 7 has restored. That merged a fork, so member 0 has
+//! stored events that revert a release and discard statements.
+
+use kupari_types::MemberId;
+
+use super::released_devnet::{
+    assert_contains, extract_devnet, fetch_events, start_devnet, wait_for_settlement,
+};
+use crate::harness::{expect_success, wait_until};
+
+async fn check_restored_devnet(name: &str) {
+    let (cluster, expected) = extract_devnet("version-7", name).await;
+    start_devnet(&cluster).await;
+    let events = fetch_events(&cluster, cluster.list_member_nodes(0)[0], "").await;
+    for event_type in ["statement.discarded", "account.release_reverted"] {
+        assert!(events.iter().any(|event| event["type"] == event_type), "no {event_type}");
+    }
+    assert_contains(&events.into(), &expected["events"], "events");
+
+    expect_success(cluster.run_as_member(0, "deposit --amount 500.00 --id deposit-1").await);
+    cluster.pay("upgraded", 1, 0, 30).await;
+    wait_for_settlement(&cluster, &expected, [30, -30, 0, 0]).await;
+    wait_until("the closed account is paid out", async || {
+        let view = cluster.ledger().get_view().await.ok()?;
+        (view.get_account(MemberId(0)).settled == 0).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ledger_that_has_merged_a_fork_keeps_its_events_and_ids() {
+    check_restored_devnet("discarded-fork").await;
+}
+
+#[tokio::test]
+async fn ledger_without_its_cut_finishes_its_restore() {
+    check_restored_devnet("unfinished-restore").await;
+}
