@@ -1,5 +1,7 @@
 # A ledger that loses its disk, or its clock
 
+[Final blocks](final-blocks.md) have since replaced the restore that this entry describes.
+
 ## Problem
 
 Nodes kept the ledger's signed view only in memory. After a restart of everything with an older ledger directory they followed the

@@ -164,7 +164,7 @@ def reproduce_bug():
                 wait_with_ledger(rng.uniform(1, 4) if action == "sleep" else rng.uniform(0, 0.6))
             backup = rng.choice(backups + backups[-1:])
             log("ledger loss", backup)
-            network.ledger.replace_disk(backup)
+            network.ledger.replace_both_copies(backup)
             connect_ledger()
             if rng.random() < 0.3:
                 network.ledger.start()

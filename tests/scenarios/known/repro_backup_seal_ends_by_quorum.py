@@ -30,7 +30,7 @@ def reproduce_bug():
         backup_directory = None if "--no-backup" in sys.argv else network.back_up_ledger()
         network.set_ledger_link([3], True)
         require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "settled", 30), "it settles")
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         if not IS_CONTROL:
             kill_member(network, 3)
         for node in network.nodes:

@@ -24,7 +24,7 @@ def reproduce_bug() -> str | None:
         require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "settled", 30), "it settles")
         kill_member(network, 3)
         network.wait_for_blocks(8)
-        network.ledger.replace_disk(ledger_backup_directory)
+        network.ledger.replace_both_copies(ledger_backup_directory)
         survivor.kill()
         backup_directory, options = os.path.join(network.root_directory, "backup"), ["--config", survivor.config_file]
         network.require_command("backup", *options, "--output-directory", backup_directory, "--allow-incomplete")

@@ -34,7 +34,7 @@ def reproduce_bug() -> str | None:
         network.wait_for_blocks(40)
         has_cut = cut_file.exists()
         verify_code = network.run_command("verify", "--config", survivor.config_file).returncode
-        network.ledger.replace_disk(ledger_backup_directory)
+        network.ledger.replace_both_copies(ledger_backup_directory)
         for node in network.nodes:
             if node.member != 3:
                 node.start()

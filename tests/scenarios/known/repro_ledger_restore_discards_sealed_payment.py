@@ -50,7 +50,7 @@ def reproduce_bug():
             f"the seal saves the payment: {payer.get_payment_status('sealed')} {cluster.get_account(0)}",
         )
         print_log("payer:", payer.get_payment_status("sealed"), "payee's saved_minor:", get_saved_balance(payee))
-        cluster.ledger.replace_disk()
+        cluster.ledger.replace_both_copies()
         if not IS_CONTROL:
             payer.kill()
             payee.kill()

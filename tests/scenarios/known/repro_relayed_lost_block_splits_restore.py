@@ -22,7 +22,7 @@ def reproduce_bug() -> str | None:
         require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
         require_value(wait_until(lambda: get_saved_balance(holder) > OPENING_DEPOSIT, 15), "member 3 has the deposit")
         holder.kill()
-        network.ledger.replace_disk()
+        network.ledger.replace_both_copies()
         network.partition_members()
         network.set_ledger_link(range(3), True)
         network.require_restore()

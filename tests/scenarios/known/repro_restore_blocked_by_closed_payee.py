@@ -41,7 +41,7 @@ def reproduce_bug():
         network.wait_for_blocks(4)
         backup_directory = network.back_up_ledger() if "--backup" in sys.argv else None
         network.wait_for_blocks(8)
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         for node in network.nodes:
             node.start()
         network.require_restore()

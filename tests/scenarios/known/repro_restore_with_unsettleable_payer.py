@@ -48,7 +48,7 @@ def reproduce_bug():
             require_value(settle_payment(3, "before-restore", 15), "an unrelated payment settles before the restore")
         ledger.kill()
         if not IS_CONTROL:
-            ledger.replace_disk(backup_directory)
+            ledger.replace_both_copies(backup_directory)
             result = cluster.run_command("ledger", "restore", "--config", ledger.config_file)
             require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
         ledger.start()

@@ -20,7 +20,7 @@ def reproduce_bug():
             "member 1 has a statement",
         )
         if not IS_CONTROL:
-            cluster.ledger.replace_disk()
+            cluster.ledger.replace_both_copies()
             result = cluster.run_command("ledger", "restore", "--config", cluster.ledger.config_file)
             require_value(result.returncode == 0, f"ledger restore: {result.stderr[-300:]}")
             cluster.ledger.start()

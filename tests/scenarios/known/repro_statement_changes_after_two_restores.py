@@ -18,7 +18,7 @@ def reproduce_bug():
         settle_payments(node)
         ledger.kill()
         if not IS_CONTROL:
-            ledger.replace_disk(ledger_backup)
+            ledger.replace_both_copies(ledger_backup)
             result = cluster.run_command("ledger", "restore", "--config", ledger.config_file)
             require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
         ledger.start()

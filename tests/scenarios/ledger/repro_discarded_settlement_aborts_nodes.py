@@ -39,7 +39,7 @@ def reproduce_fault():
             network.set_ledger_link([1, 2, 3], False)
         require_value(network.deposit_funds(0, 70_000, "deposit-1").returncode == 0, "the deposit succeeds")
         require_value(wait_until(lambda: list_statements(nodes[0]), 20), "member 0 has statement 1")
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         for node in nodes:
             node.kill()
         network.set_ledger_link([1, 2, 3], True)

@@ -28,7 +28,7 @@ def reproduce_fault():
         network.wait_for_blocks(4)
         for node in network.members[3]:
             node.kill()
-        network.ledger.replace_disk()
+        network.ledger.replace_both_copies()
         network.require_restore()
         network.ledger.start()
         submit_saved_payment(network.members[0][0], "payment-1", 3, 500)

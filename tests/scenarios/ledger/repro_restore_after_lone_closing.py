@@ -28,7 +28,7 @@ def reproduce_fault():
             for node in network.nodes:
                 node.start()
             require_value(network.wait_until_ready(network.members[0], 30), "member 0 is ready")
-        network.ledger.replace_disk(None if "--no-backup" in sys.argv else backup_directory)
+        network.ledger.replace_both_copies(None if "--no-backup" in sys.argv else backup_directory)
         for node in network.nodes:
             node.start()
         network.require_restore()

@@ -13,7 +13,7 @@ def reproduce_fault():
             submit_saved_payment(node, "payment-1", 1, 100)
         node.call_api("POST", "/v1/settlements")
         require_value(wait_until(lambda: list_statements(node), 20), "statement 1 appears")
-        network.ledger.replace_disk()
+        network.ledger.replace_both_copies()
         network.require_restore()
         network.ledger.start()
         require_value(network.credit_wallet(0, 70_000, "credit-1").returncode == 0, "the credit succeeds")

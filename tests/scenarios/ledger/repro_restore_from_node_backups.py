@@ -15,7 +15,7 @@ def reproduce_fault():
         require_value(network.deposit_funds(0, 70_000, "deposit-1").returncode == 0, "the deposit succeeds")
         submit_saved_payment(network.members[0][0], "payment-2", 1, OPENING_DEPOSIT + 50_000)
         network.wait_for_blocks(10)
-        network.ledger.replace_disk(ledger_backup)
+        network.ledger.replace_both_copies(ledger_backup)
         time.sleep(2)
         backups = [os.path.join(network.root_directory, f"backup-{member}") for member in range(4)]
         for member, backup in enumerate(backups):
@@ -42,7 +42,7 @@ def reproduce_fault():
             failures.append(
                 f"the old ledger keeps running, with deposited_minor {network.get_account(0)['deposited_minor']} instead of {OPENING_DEPOSIT + 70_000}"
             )
-        network.ledger.replace_disk(ledger_backup)
+        network.ledger.replace_both_copies(ledger_backup)
         for options in [], ["--members", "1"]:
             result = network.restore_ledger(*options, timeout=25)
             print(

@@ -35,7 +35,7 @@ def reproduce_bug():
 
         submit_devnet_credits(cluster, 1_024)
         time.sleep(1)
-        ledger.replace_disk(backup_directory)
+        ledger.replace_both_copies(backup_directory)
 
         def restore_ledger(*options):
             return subprocess.run(

@@ -17,7 +17,7 @@ def reproduce_bug():
         submit_credits(network, credit_ids[126:1_100])
         network.wait_for_blocks(3)
         if not IS_CONTROL:
-            network.ledger.replace_disk()
+            network.ledger.replace_both_copies()
             network.require_restore("--forget-ids")
             network.ledger.start()
         submit_credits(network, credit_ids[1_100:] + credit_ids[100:126])
@@ -26,7 +26,7 @@ def reproduce_bug():
             "the ledger knows credits 100 to 125 before the last restore",
         )
         network.wait_for_blocks(40)
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         result = require_value(network.restore_ledger(), "the last restore ends")
         print(
             f"last restore: exit code {result.returncode}: {result.stdout.strip() or result.stderr.strip().splitlines()[-1]}"

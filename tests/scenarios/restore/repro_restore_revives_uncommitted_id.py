@@ -20,7 +20,7 @@ def reproduce_bug():
         backup_directory = network.back_up_ledger()
         require_value(network.credit_wallet(1, 700, "wire-2").returncode == 0, "another credit succeeds")
         network.wait_for_blocks(6)
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         network.require_restore()
         network.ledger.start()
         result = network.credit_wallet(0, 50_000, "wire-1")

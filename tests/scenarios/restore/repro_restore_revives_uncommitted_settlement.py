@@ -19,7 +19,7 @@ def reproduce_bug():
         backup_directory = network.back_up_ledger()
         require_value(wait_until(lambda: list_statements(payer), 20, 0.5), "the payer has the statement")
         network.wait_for_blocks(6)
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_both_copies(backup_directory)
         network.require_restore()
         network.ledger.start()
         start_member(network, 1)

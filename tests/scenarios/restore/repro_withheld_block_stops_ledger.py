@@ -26,7 +26,7 @@ def reproduce_bug() -> str | None:
             network.set_ledger_link([3], False)
             network.wait_for_blocks(4)
         holder.kill()
-        network.ledger.replace_disk()
+        network.ledger.replace_both_copies()
         network.set_ledger_link(range(3), True)
         network.require_restore()
         network.set_ledger_link(range(3), "--at-once" not in sys.argv)

@@ -222,6 +222,14 @@ class LedgerServer(Server):
             self.mirror.start()
         return [self.binary, "ledger", "run", "--config", self.config_file]
 
+    def replace_both_copies(self, source_directory=None):
+        """Like `replace_disk`, and restarts the mirror with an empty disk."""
+        self.replace_disk(source_directory)
+        if not self.mirror:
+            self.add_mirror()
+        self.mirror.replace_disk()
+        self.mirror.start()
+
     def add_mirror(self):
         """Takes the upgrade step for a ledger that an earlier release has created."""
         with socket.create_server(("127.0.0.1", 0)) as listener:

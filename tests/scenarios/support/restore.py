@@ -154,7 +154,7 @@ def restore_ledger_from_nodes(network, surviving_nodes):
     time.sleep(1.5)
     for node in stopped_nodes:
         node.pause()
-    network.ledger.replace_disk()
+    network.ledger.replace_both_copies()
     for node in stopped_nodes:
         node.kill()
     if "--stale-disks" in sys.argv:

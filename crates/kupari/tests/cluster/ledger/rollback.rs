@@ -187,8 +187,8 @@ async fn two_empty_disks_show_no_balance_until_the_members_prove_the_loss() {
 }
 
 /// Only member 0 sees the block of a deposit and its settlement, and it is down during the restore.
-#[tokio::test]
-async fn member_with_a_discarded_block_waits_until_its_deposit_is_repeated() {
+/// Returns once it has reported that block, and the ledger has settled without the deposit.
+async fn discard_deposit_block() -> Cluster {
     let cluster = Cluster::start(4).await;
     for member in 1..4 {
         wait_for_observed_block(&cluster, member, 1).await;
@@ -217,12 +217,28 @@ async fn member_with_a_discarded_block_waits_until_its_deposit_is_repeated() {
     wait_for_settled_balance(&cluster, 2, DEPOSIT + 7).await;
     wait_for_settled_balance(&cluster, 0, DEPOSIT).await;
 
+    cluster
+}
+
+#[tokio::test]
+async fn member_with_a_discarded_block_follows_again_with_empty_disks() {
+    let cluster = discard_deposit_block().await;
+    let nodes = cluster.list_member_nodes(0);
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart(&nodes).await.unwrap();
+    wait_for_observed_block(&cluster, 0, cluster.ledger().get_view().await.unwrap().height).await;
+    cluster.pay("all", 0, 3, DEPOSIT).await;
+    run_json_as_member(&cluster, 0, &["settle"]).await;
+    wait_for_settled_balance(&cluster, 3, 2 * DEPOSIT).await;
+}
+
+#[tokio::test]
+async fn member_with_a_discarded_block_follows_again_once_its_deposit_is_repeated() {
+    let cluster = discard_deposit_block().await;
+    let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
     let height = execute_transaction(&cluster, 0, &deposit).await.unwrap();
     wait_for_observed_block(&cluster, 0, height).await;
     cluster.pay("spent", 0, 3, DEPOSIT + TOP_UP).await;
-    wait_until("the deposit is spent once", async || {
-        run_json_as_member(&cluster, 3, &["settle"]).await;
-        (cluster.ledger().get_view().await.ok()?.accounts[0].settled == 0).then_some(())
-    })
-    .await;
+    run_json_as_member(&cluster, 0, &["settle"]).await;
+    wait_for_settled_balance(&cluster, 3, 2 * DEPOSIT + TOP_UP).await;
 }
