@@ -17,6 +17,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Which failures are assumptions](decisions/fault-model.md)
 - [One black-box checker](decisions/fault-test.md)
 - [A running total in every event that moves money](decisions/feed-totals.md)
+- [Final blocks, and one restore for the loss of both copies](decisions/final-blocks.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)

@@ -2,7 +2,7 @@
 
 Members 0 to 2 are offline. Member 3 closes with a pending payment, and the ledger is backed up before it has that lock.
 The seal saves the payment, it settles, and member 3 shuts down. The ledger loses its disk, and is restored from the backup
-with members 0 to 2. Member 3 returns with intact disks and stops the ledger, and the operator restores it again.
+with members 0 to 2. Member 3 returns with intact disks, and alone holds the outcome of that seal.
 With --control, member 3 returns before the first restore. With --no-backup, the restore starts from an empty directory.
 """
 
@@ -42,11 +42,6 @@ def reproduce_bug():
         network.wait_for_blocks(12)
         for node in network.members[3]:
             node.start()
-        if not IS_CONTROL:
-            require_value(wait_until(lambda: has_exited(network.ledger), 15), "member 3 stops the ledger")
-            network.ledger.kill()
-            network.require_restore()
-            network.ledger.start()
         if wait_for_settlement(leaders, is_settled, 12):
             return None
         result = network.run_member_command(leaders[3], "settle", timeout=5)

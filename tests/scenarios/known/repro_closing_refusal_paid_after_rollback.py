@@ -1,10 +1,11 @@
 # fixed:
-# open: --lost-ledger
+# fixed: --lost-ledger
+# open: --lost-ledger --both-copies
 """A payment that is refused as `account_closed` is never paid, also if a rollback makes its member forget the closing.
 
 Member 3 is cut off from the others, and only it observes the block that starts its closing. It is restored during an outage of the
-ledger, and its client retries the payment. With `--lost-ledger`, the closing window ends first, and the ledger is restored without
-those blocks. `--control` only restarts member 3.
+ledger, and its client retries the payment. With `--lost-ledger`, the closing window ends first, and the ledger loses its disk.
+With `--both-copies` its mirror does too, and it is restored without those blocks. `--control` only restarts member 3.
 """
 
 from support.prelude import *
@@ -43,6 +44,8 @@ def reproduce_bug() -> str | None:
         payer.start()
         if IS_LEDGER_LOST:
             cluster.ledger.replace_disk()
+        if "--both-copies" in sys.argv:
+            cluster.ledger.replace_both_copies()
             proxy.mode = "forward"
             result = cluster.run_command("ledger", "restore", "--config", cluster.ledger.config_file, "--members", "4")
             require_value(result.returncode == 0, f"ledger restore: {result.stderr}")

@@ -1,4 +1,4 @@
-"""A ledger restore ends while every member is online and honest.
+"""Members to which a discarded block is relayed follow the restored ledger once its deposit is repeated.
 
 Only member 3 fetches the block of its deposit, and it is offline during the restore. Member 2 votes in the restore, but has not
 fetched the restored block when member 3 returns, pays, and so relays the lost one.
@@ -32,19 +32,14 @@ def reproduce_bug() -> str | None:
         network.partition_members([2], [0, 1])  # Otherwise any peer may relay its block first.
         relay_count = len(find_log_lines(network.nodes[2], RELAY_MESSAGE))
         holder.start()
-        require_value(wait_until(lambda: has_exited(network.ledger), 15), "member 3 stops the ledger")
-        network.set_ledger_link([2], True)
         wait_until(
             lambda: holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT).status == 202, 5
         )
         is_relayed = wait_until(lambda: len(find_log_lines(network.nodes[2], RELAY_MESSAGE)) > relay_count, 20)
         require_value(is_relayed or IS_CONTROL, "member 2 observes the lost block")
         network.partition_members()
-        network.ledger.kill()
-        if not (result := network.restore_ledger(timeout=30)):
-            return "with all members online, kupari ledger restore does not end"
-        require_value(result.returncode == 0, f"the restore succeeds, got {result.stderr}")
-        network.ledger.start()
+        network.set_ledger_link([2], True)
+        require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the repeat succeeds")
         require_value(network.wait_until_ready(network.nodes, 30), "every node is ready")
         holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT)
         expected = [2 * OPENING_DEPOSIT + AMOUNT, OPENING_DEPOSIT, OPENING_DEPOSIT, 0]

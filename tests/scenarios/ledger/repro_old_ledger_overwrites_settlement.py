@@ -1,7 +1,7 @@
-"""A start from an old copy must not change the statements once the latest directory is put back.
+"""A start from an old copy must not change the statements.
 
-The ledger uses `settlement_directory`. It is started from an old copy of `data_directory`, produces blocks before a node
-reaches it, exits, and gets the latest directory back. Member 1 was down meanwhile. With --control, the old copy is not started.
+The ledger uses `settlement_directory`. It is started from an old copy of `data_directory`, refills from its mirror,
+and produces blocks before a node reaches it. Member 1 was down meanwhile. With --control, the old copy is not started.
 """
 
 from support.ledger_network import *
@@ -25,15 +25,10 @@ def reproduce_fault():
         expected = require_value(wait_until(lambda: list_statements(payer), 20), "statement 1 appears")[0]
         if not IS_CONTROL:
             network.set_ledger_link(range(4), False)
-            ledger.kill()
-            os.rename(ledger.data_directory, ledger.data_directory + "-latest")
             ledger.replace_disk(backup_directory)
             ledger.start()
             time.sleep(8)
             network.set_ledger_link(range(4), True)
-            require_value(wait_until(lambda: has_exited(ledger), 15), "the old ledger exits")
-            ledger.replace_disk(ledger.data_directory + "-latest")
-            ledger.start()
         for node in network.members[1]:
             node.start()
         statements = require_value(wait_until(lambda: list_statements(payee), 30), "member 1 has a statement")

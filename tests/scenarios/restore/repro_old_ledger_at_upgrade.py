@@ -1,11 +1,11 @@
 # fixed:
-# open: --distinct-views
-"""A ledger that has lost blocks exits and can be restored, also at the first start after the upgrade.
+# open: --restore
+"""A ledger that has lost blocks exits and can recover, also at the first start after the upgrade.
 
 Under 0.1.0 (KUPARI_OLD_BINARY), the ledger is backed up, and member 0 then deposits and spends the deposit. Everything is stopped
 for the upgrade. The new ledger starts from the backup, and the nodes with their intact disks.
 With --control, the ledger starts from that backup only after the upgraded nodes have fetched a block.
-With --distinct-views, the members stop in turn with a deposit between them, so no two have the same view.
+The latest directory is then put back. With --restore, `kupari ledger restore` runs instead.
 """
 
 from support.restore import *
@@ -26,11 +26,6 @@ def reproduce_bug():
         require_value(cluster.submit_deposit(0, 70_000, "deposit-1"), "the deposit succeeds")
         submit_saved_payment(cluster.members[0][0], "spends-deposit", 1, OPENING_DEPOSIT + 70_000)
         time.sleep(2)
-        if "--distinct-views" in sys.argv:
-            for member in range(3):
-                kill_member(cluster, member)
-                require_value(cluster.submit_deposit(3, 1, f"later-{member}"), "the later deposit succeeds")
-                time.sleep(2)
         cluster.binary = os.path.abspath(os.environ["KUPARI_BINARY"])
         for server in servers:
             server.kill()
@@ -39,26 +34,23 @@ def reproduce_bug():
             for server in servers:
                 server.start()
             time.sleep(4)
-        ledger.replace_disk(backup_directory)
+        ledger.kill()
+        latest_directory = shutil.copytree(ledger.data_directory, os.path.join(cluster.root_directory, "ledger-latest"))
+        ledger.replace_both_copies(backup_directory)
         for server in servers:
             server.start()
         has_stopped = bool(wait_until(lambda: has_exited(ledger), 15))
         ledger.kill()
-
-        def restore_ledger(*options):
-            command = [cluster.binary, "ledger", "restore", "--config", ledger.config_file, *options]
-            return subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
-
-        try:
-            result = restore_ledger("--members", "1")
-            # Neither the backup nor a view of 0.1.0 has the id of the deposit.
-            if not IS_CONTROL:
-                if "lacks the ids of " not in result.stderr:
-                    return f"ledger restore did not report the lost deposit id: {result.stdout}{result.stderr[-300:]}"
-                result = restore_ledger("--forget-ids")
-            restore_code = result.returncode
-        except subprocess.TimeoutExpired:
-            restore_code = "none within 30 s"
+        restore_code = None
+        if "--restore" in sys.argv:
+            ledger.replace_both_copies(backup_directory)
+            command = [cluster.binary, "ledger", "restore", "--config", ledger.config_file, "--forget-ids"]
+            try:
+                restore_code = subprocess.run(command, capture_output=True, timeout=30, check=False).returncode
+            except subprocess.TimeoutExpired:
+                return "ledger restore does not end within 30 s"
+        else:
+            ledger.replace_both_copies(latest_directory)
         ledger.start()
 
         def get_settled_balance():

@@ -1,8 +1,10 @@
+# fixed:
+# fixed: --both-copies
 """A member that `kupari restore` has rolled back abstains, whatever a ledger that has lost blocks answers.
 
 The honest member 2 endorses a payment of member 3, loses its disks, and is restored from a backup. Meanwhile the ledger is started once
-from an old copy of its directory. It exits as documented, and gets its latest directory back. Member 3 then spends the
-same funds again. An earlier, completed restore of member 1 has made every head name a block that the old copy lacks.
+from an old copy of its directory. With --both-copies its mirror is empty, so it exits, and gets its latest directory back.
+Member 3 then spends the same funds again. An earlier, completed restore of member 1 has made every head name a block that the old copy lacks.
 With --control, the old copy is never started. With --no-proxy, every node reaches the old ledger as soon as it listens.
 """
 
@@ -41,14 +43,16 @@ def reproduce_bug():
             latest_directory = shutil.copytree(
                 network.ledger.data_directory, os.path.join(network.root_directory, "latest-ledger")
             )
-            network.ledger.replace_disk(old_directory)
+            has_lost_mirror = "--both-copies" in sys.argv
+            (network.ledger.replace_both_copies if has_lost_mirror else network.ledger.replace_disk)(old_directory)
             time.sleep(4)
             network.set_ledger_link([0, 1, 3], "--no-proxy" in sys.argv)
             network.ledger.start()
             wait_until(lambda: has_exited(network.ledger) or get_abstained_payer_count(honest_nodes[0]) == 0, 6)
             network.set_ledger_link([0, 1, 3], True)
-            require_value(wait_until(lambda: has_exited(network.ledger), 10), "the ledger with the old directory exits")
-            network.ledger.replace_disk(latest_directory)
+            if has_lost_mirror:
+                require_value(wait_until(lambda: has_exited(network.ledger), 10), "the old ledger exits")
+                network.ledger.replace_both_copies(latest_directory)
         network.ledger.start()
         network.wait_for_blocks(6)
         return make_second_payment(network)

@@ -1,8 +1,10 @@
-# open:
-"""Nothing settles after a restore of the ledger if nobody has the batch that a settled seal executed.
+# fixed:
+# fixed: --both-copies
+"""Payments settle after the ledger loses its disk, also if no member has the batch that a settled seal executed.
 
 Member 3 of 4 is Byzantine. While only one node of member 0 runs, it closes and gives the seal a batch that no member has seen. That batch
-settles. The ledger then loses its disk without a backup, and the node loses its file `ledger-cut`. With --control, it keeps that file.
+settles. The ledger then loses its disk without a backup, and the node loses its file `ledger-cut`.
+With --both-copies, the mirror loses its disk instead of the node that file, and the ledger is restored.
 """
 
 from support.prelude import get_settled_balances, wait_for_settlement
@@ -10,7 +12,7 @@ from support.seals import *
 
 PAYER, DEPOSIT, AMOUNT = 3, 100_000, 700
 OPTIONS = f"--replicas 2 --block-interval 300ms --closing-window 6s --deposit {DEPOSIT}".split()
-TIMEOUT_SECONDS = int(get_argument("--timeout", 10))  # Longer than the closing window of the repeated seal.
+TIMEOUT_SECONDS = int(get_argument("--timeout", 10))
 
 
 def reproduce_fault() -> str | None:
@@ -27,13 +29,16 @@ def reproduce_fault() -> str | None:
         require_value(wait_until(lambda: get_settled_balances(cluster)[0] > DEPOSIT, 60), "the batch settles")
         wait_for_blocks(cluster, 3)
         survivor.kill()
-        cluster.ledger.replace_disk()
-        if not IS_CONTROL:
+        if "--both-copies" in sys.argv:
+            cluster.ledger.replace_both_copies()
+        else:
+            cluster.ledger.replace_disk()
             os.remove(os.path.join(survivor.data_directory, "ledger-cut"))
         for node in cluster.nodes:
             node.start()
-        result = cluster.run_command("ledger", "restore", "--config", cluster.ledger.config_file)
-        require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
+        if "--both-copies" in sys.argv:
+            result = cluster.run_command("ledger", "restore", "--config", cluster.ledger.config_file)
+            require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
         cluster.ledger.start()
         require_value(cluster.wait_until_ready(cluster.members[1], 60), "member 1 is ready")
         submit_saved_payment(cluster.members[1][0], "unrelated", "member-2", 5)

@@ -9,10 +9,12 @@ use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
+use kupari_client::LedgerError;
 use kupari_client::api::Status;
 use kupari_client::{MemberClient, NodeClient, NodeError};
 use kupari_types::MemberId;
 use kupari_types::ledger::AccountStatus;
+use kupari_types::ledger::api::Problem;
 use serde::Serialize;
 
 use super::{Devnet, Process};
@@ -143,7 +145,17 @@ impl Devnet {
     }
 
     pub(super) async fn wait_for_ledger(&self) -> anyhow::Result<()> {
-        self.repeat_ledger_call(|| self.ledger().get_view()).await
+        // With these, the ledger waits for the nodes, which start next.
+        let waiting_codes = [Problem::RESTORING, Problem::AWAITING_MEMBERS];
+        let get_view = || async {
+            match self.ledger().get_view().await {
+                Err(LedgerError::Refused(problem)) if waiting_codes.contains(&&*problem.code) => {
+                    Ok(())
+                }
+                result => result.map(drop),
+            }
+        };
+        self.repeat_ledger_call(get_view).await
     }
 
     /// Waits until the ledger and its mirror, which are both local, each have all data.

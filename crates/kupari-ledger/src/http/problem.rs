@@ -99,7 +99,9 @@ impl IntoResponse for ApiError {
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
-            Self::AwaitingMembers => (StatusCode::SERVICE_UNAVAILABLE, "awaiting_members", true),
+            Self::AwaitingMembers => {
+                (StatusCode::SERVICE_UNAVAILABLE, Problem::AWAITING_MEMBERS, true)
+            }
             Self::CutRequired => (StatusCode::SERVICE_UNAVAILABLE, Problem::CUT_REQUIRED, true),
             Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),

@@ -116,7 +116,8 @@ fn failed_read_stops_a_restore_and_its_repeat_loses_nothing() {
         std::fs::rename(get_path(name), get_path("original")).unwrap();
         std::os::unix::fs::symlink(get_path(name), get_path(name)).unwrap();
         let error = directory.restore([&view; 4], FORGET_IDS).expect_err(name);
-        assert_eq!(error.to_string(), format!("cannot read {}", get_path(name).display()));
+        let expected = format!("cannot read {}", get_path(name).display());
+        assert!(error.to_string().starts_with(&expected), "{error}");
 
         std::fs::rename(get_path("original"), get_path(name)).unwrap();
         directory.restore([&view; 4], STRICT).unwrap();

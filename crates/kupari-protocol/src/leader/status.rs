@@ -95,11 +95,9 @@ pub(super) fn find_payment_blocker(
         let missing = step.committee.members().filter(|&it| !seal.reporters.contains(it));
         let cause = if reported < needed {
             format!("{reported} members have reported, and {needed} are needed")
-        } else if reported < step.committee.member_count() {
+        } else {
             let names = join_names(&step.committee, &Vec::from_iter(missing));
             format!("after a restore of the ledger it can need every report, and lacks: {names}")
-        } else {
-            "all members have reported, but the restored ledger lacks settled payments".to_owned()
         };
         format!("the ledger's seal of its chain: {cause}")
     } else if !step.has_quorum_connected() {

@@ -261,7 +261,9 @@ impl Problem {
     pub const UNKNOWN_BLOCK: &str = "unknown_block";
     /// The `code` for every call while `kupari ledger restore` listens in place of the ledger.
     pub const RESTORING: &str = "restoring";
-    /// The `code` by which that command asks a node for its cuts.
+    /// The `code` of a ledger that has no block, and waits for a quorum of members.
+    pub const AWAITING_MEMBERS: &str = "awaiting_members";
+    /// The `code` by which a restore asks a node for its cuts.
     pub const CUT_REQUIRED: &str = "cut_required";
     /// The `code` for a transaction whose sender has too many others in the queue.
     pub const QUOTA_EXCEEDED: &str = "quota_exceeded";

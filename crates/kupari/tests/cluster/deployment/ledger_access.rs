@@ -30,6 +30,10 @@ async fn only_the_issuer_creates_funds() {
         fs::remove_file(deployment.get_path(&format!("{name}/genesis.json"))).unwrap();
     }
     deployment.assemble_files().await;
+    // No node runs, so only this file shows that the network is new.
+    let config = kupari_ledger::Config::load(&deployment.get_path("ledger.toml")).unwrap();
+    fs::create_dir_all(&config.data_directory).unwrap();
+    fs::write(config.data_directory.join("new-network"), "").unwrap();
     let _ledger = deployment.start_ledger();
     let deposit = "deposit --config acme/node-0.toml --amount 30 --id first";
     let error = expect_failure(deployment.run_command(deposit).await);

@@ -159,7 +159,7 @@ async fn check_released_answers(cluster: &Cluster, node: NodeId, expected: &Valu
 
 /// Settles, and waits until each member's funds on the ledger have changed by `changes`. A closing
 /// account may have been paid out meanwhile.
-pub(super) async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64; 4]) {
+async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64; 4]) {
     let get_funds = |account: &Value| {
         parse_amount(&account["settled_minor"]) + parse_amount(&account["withdrawn_minor"])
     };

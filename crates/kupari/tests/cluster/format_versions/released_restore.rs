@@ -1,11 +1,7 @@
 //! Upgrades devnets whose ledger data version 7 has restored. That merged a fork, so member 0 has
 //! stored events that revert a release and discard statements.
 
-use kupari_types::MemberId;
-
-use super::released_devnet::{
-    assert_contains, extract_devnet, fetch_events, start_devnet, wait_for_settlement,
-};
+use super::released_devnet::{assert_contains, extract_devnet, fetch_events, start_devnet};
 use crate::harness::{expect_success, wait_until};
 
 async fn check_restored_devnet(name: &str) {
@@ -19,10 +15,11 @@ async fn check_restored_devnet(name: &str) {
 
     expect_success(cluster.run_as_member(0, "deposit --amount 500.00 --id deposit-1").await);
     cluster.pay("upgraded", 1, 0, 30).await;
-    wait_for_settlement(&cluster, &expected, [30, -30, 0, 0]).await;
-    wait_until("the closed account is paid out", async || {
-        let view = cluster.ledger().get_view().await.ok()?;
-        (view.get_account(MemberId(0)).settled == 0).then_some(())
+    wait_until("the payment has settled, and its closed payee is paid out", async || {
+        expect_success(cluster.run_as_member(1, "settle").await);
+        let accounts = cluster.ledger().get_view().await.ok()?.accounts;
+        let funds = Vec::from_iter(accounts.iter().map(|it| (it.settled, it.released)));
+        (funds == [(0, 1_048_830), (1_000_970, 0), (1_000_200, 0), (1_000_000, 0)]).then_some(())
     })
     .await;
 }
