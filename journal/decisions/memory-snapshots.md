@@ -15,7 +15,8 @@ holds only if a leader remembers what it has appended. The followers took the se
 the remaining node crashed before those writes. A member that survives one crash must commit in that run. That covers a sole writer, and a trio's leader that reaches only a follower which missed every later entry.
 A member's only node could avoid the second header only through a round trip to a quorum of members before each signature, and would still forget its shares. All three are in the [fault model](../../docs/fault-model.md).
 
-**Not covered, by reading.** If the resumed leader writes an entry and is restarted before it hears any sibling, its disk has the second entry under the first one's position. Only a hash in every position would show that.
+**A hole in the first version.** A resumed leader that was restarted before it heard a sibling kept the second entry under the first one's position. So a learner now has its uncommitted entries sent again, and compares them.
+That costs a restarted node one round trip. If its siblings restart at that moment too, its log can still win the recovery, like any unnoticed old disk.
 
 **Tests.** `random_memory_snapshot_of_one_node_loses_and_changes_no_entry` reverts a leader or a follower under load. The simulator has
 `leader_of_a_pair_or_trio_reverted_to_a_memory_snapshot_signs_no_conflicting_header`. Both take the snapshot from a second run of the same seed, so the fault is not mixed with their other random faults.

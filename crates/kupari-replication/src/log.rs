@@ -170,7 +170,7 @@ impl Log {
             return false;
         }
         for (index, entry) in (previous.index + 1..).zip(entries) {
-            if self.contains(Position { term: entry.term, index }) {
+            if self.get_entry(index) == Some(&entry) {
                 continue;
             }
             if index <= self.committed_index {

@@ -103,6 +103,8 @@ pub(crate) struct Mismatch {
     pub rewind_count: u64,
     /// The follower's last committed entry, which it never truncates.
     pub committed: Position,
+    /// The follower must compare the entries after `committed` with those of the leader.
+    pub has_unverified_entries: bool,
 }
 
 /// A leader's whole log, for one follower process that entries cannot bring up to date.

@@ -93,6 +93,8 @@ impl Replica {
             self.follower.is_ack_due = true;
             return;
         }
+        let verified_index = self.get_verified_index();
+        let has_unverified_entries = verified_index < self.log.get_last_index();
 
         let follower = &mut self.follower;
         // New entries are acknowledged once they are durable. Anything else is answered at once.
@@ -107,7 +109,9 @@ impl Replica {
         follower.promotion_index = follower.promotion_index.or(append.promotion_index);
 
         let last_index = append.previous.index + append.entries.len() as u64;
-        if self.log.merge(append.previous, append.entries) {
+        if append.previous.index <= verified_index
+            && self.log.merge(append.previous, append.entries)
+        {
             let own_checksum = self.log.get_checksum(append.previous.index);
             follower.checksum_difference = own_checksum.map(|own| own ^ append.previous_checksum);
             // A recovery may have abandoned the committed entries after a shorter match.
@@ -116,7 +120,11 @@ impl Replica {
             }
         } else {
             let committed = self.log.get_committed_position();
-            follower.mismatch = Some(Mismatch { rewind_count: append.rewind_count, committed });
+            follower.mismatch = Some(Mismatch {
+                rewind_count: append.rewind_count,
+                committed,
+                has_unverified_entries,
+            });
             follower.is_ack_due = true;
         }
         self.log.commit(append.committed_index.min(follower.matched_index));

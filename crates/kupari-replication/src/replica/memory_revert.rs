@@ -7,6 +7,7 @@
 //!    continues as a learner, like any node with an old disk.
 //! 3. A former leader discards its uncommitted entries once it hears of a sibling that may have others.
 //!    Elections and later terms compare only positions, and would take the second entry for the first.
+//! 4. It may restart before that, so a learner compares the contents of its uncommitted entries.
 
 use super::{Output, Replica};
 use crate::Position;
@@ -27,6 +28,14 @@ impl Replica {
             || (previous_index + 1..=matched_index)
                 .zip(&append.entries)
                 .any(|(index, entry)| self.log.get_entry(index).is_some_and(|own| own != entry))
+    }
+
+    /// Returns the index up to which a position identifies this follower's entries.
+    pub(super) fn get_verified_index(&self) -> u64 {
+        match self.is_voter {
+            true => self.log.get_last_index(),
+            false => self.follower.matched_index.max(self.log.get_committed_index()),
+        }
     }
 
     /// Returns whether `ack` confirms an entry or a round of this leader's term that it has forgotten.

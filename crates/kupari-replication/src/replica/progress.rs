@@ -103,6 +103,7 @@ impl Progress {
         {
             match [state.last, mismatch.committed]
                 .into_iter()
+                .skip(usize::from(mismatch.has_unverified_entries))
                 .find(|&position| log.contains(position))
             {
                 Some(position) => self.rewind(position.index),

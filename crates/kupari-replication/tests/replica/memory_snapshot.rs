@@ -78,6 +78,23 @@ fn resumed_leader_commits_no_conflicting_entry() {
     }
 }
 
+#[test]
+fn resumed_leader_that_restarts_before_it_hears_a_sibling_applies_no_conflicting_entry() {
+    for node_count in [2, 3] {
+        let mut cluster = Cluster::start(node_count);
+        let position = cluster.commit(0, 1);
+        cluster.run_for(50);
+        cluster.isolate(0);
+        resume_snapshot(&mut cluster, Cluster::start(node_count), 0);
+        cluster.append(0, 2);
+        cluster.run_for(50);
+        cluster.restart(0);
+        cluster.cut_links.clear();
+        cluster.wait_for_sync(10_000);
+        assert!(cluster.checker.is_committed(position));
+    }
+}
+
 /// Outside the fault model: nodes 0 and 2 have the state and the inputs of a run in which node 1 crashed
 /// before the first entry, and in that run they must commit.
 #[test]
