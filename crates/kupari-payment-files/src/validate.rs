@@ -156,7 +156,11 @@ impl Validator {
             "id has {} bytes, but the limit is {MAX_ID_BYTES}",
             id.len()
         );
-        ensure!(is_path_safe(id), "id must not be {id:?}, which a URL path cannot carry");
+        // Only the member knows whether an earlier version has accepted an id with outer slashes.
+        ensure!(
+            is_path_safe(id.trim_matches('/')),
+            "id must not be {id:?}, which a URL path cannot carry"
+        );
         match self.lines_by_id.insert(normalize_text(id).into_owned(), line) {
             Some(previous) => bail!("id {id:?} is also on line {previous}"),
             None => Ok(()),

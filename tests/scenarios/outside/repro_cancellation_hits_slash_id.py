@@ -1,4 +1,4 @@
-# open:
+# fixed:
 # open: --decoding-proxy
 """The cancellation of `a` also cancels a later payment `a/`.
 

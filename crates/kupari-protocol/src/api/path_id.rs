@@ -1,24 +1,23 @@
 //! What becomes of a payment id in a URL path, if a proxy decodes and normalizes that path.
 //!
 //! Such a proxy merges slashes and resolves dot segments. An id with a slash inside then matches no
-//! route, but `/a`, `a/` and `b/../a` all arrive as `a`. A cancellation of an unused `a` therefore
-//! reports a payment whose id has slashes around `a`, and cancels one that arrives later. Ids with dot
-//! segments cannot be enumerated, and are invalid.
+//! route, but `/a`, `a/` and `b/../a` all arrive as `a`. So a new id may have none of these forms.
+//! Earlier versions accepted outer slashes, so a cancellation of an unused `a` reports such a payment.
 
-/// The most slashes at either end of a new id.
-pub(super) const MAX_OUTER_SLASH_COUNT: usize = 3;
+/// The most slashes at either end of an id of data version 7.
+const MAX_OUTER_SLASH_COUNT: usize = 3;
 
 /// Returns whether a new payment may have `id`. Earlier versions accepted others too.
 pub fn is_path_safe(id: &str) -> bool {
-    let trimmed_ids = [id.trim_start_matches('/'), id.trim_end_matches('/')];
-    trimmed_ids.iter().all(|trimmed_id| id.len() - trimmed_id.len() <= MAX_OUTER_SLASH_COUNT)
+    !id.starts_with('/')
+        && !id.ends_with('/')
         && !id.split('/').any(|segment| matches!(segment, "." | ".."))
         // nginx rejects a path with `%00`.
         && !id.contains('\0')
 }
 
 /// Returns the other id as which `id` arrives, if there is one.
-pub(crate) fn find_path_segment(id: &str) -> Option<&str> {
+fn find_path_segment(id: &str) -> Option<&str> {
     Some(id.trim_matches('/')).filter(|segment| segment.len() < id.len() && !segment.contains('/'))
 }
 

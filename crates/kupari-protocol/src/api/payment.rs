@@ -8,8 +8,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::text::{is_equivalent, normalize_text};
 use kupari_types::{Committee, MAX_ID_BYTES, MemberId, REMITTANCE_TEXTS, Remittance};
 
-use super::path_id::MAX_OUTER_SLASH_COUNT;
-
 const MAX_METADATA_ENTRIES: usize = 16;
 const MAX_METADATA_BYTES: usize = 1_024;
 
@@ -95,8 +93,8 @@ pub enum Priority {
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum PaymentError {
     #[error(
-        "id must have 1 to {MAX_ID_BYTES} bytes, no U+0000, no path segment \".\" or \"..\", and at most \
-         {MAX_OUTER_SLASH_COUNT} slashes at either end"
+        "id must have 1 to {MAX_ID_BYTES} bytes, no U+0000, no path segment \".\" or \"..\", and no \
+         slash at either end"
     )]
     InvalidId,
     #[error("{field} must have at most {max_chars} characters")]

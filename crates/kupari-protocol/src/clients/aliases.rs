@@ -1,15 +1,14 @@
 //! Ids that a client may regard as equal, because of a proxy or the syntax of a header.
 //!
 //! They are different ids, so a cancellation changes only the payment that it names. But it does not
-//! answer "never paid" while an alias has a payment that may be paid, and it uses up unused aliases.
+//! answer "never paid" while an alias has a payment that may be paid.
 
 use std::collections::HashMap;
 use std::io;
 
 use super::views::get_payment;
 use crate::api::{
-    Failure, PaymentStatus, PaymentView, RequestError, find_path_segment, iter_path_aliases,
-    parse_quoted_key,
+    Failure, PaymentStatus, PaymentView, RequestError, iter_path_aliases, parse_quoted_key,
 };
 use crate::history::IdState;
 use crate::state::Committed;
@@ -32,23 +31,6 @@ pub(super) fn find_alias_payment(
         }
     }
     Ok(Err(RequestError::NotFound))
-}
-
-/// Returns whether a cancellation may have named the unused `id` before a proxy normalized its path.
-pub(super) fn has_cancelled_alias(
-    step: &Step,
-    committed: &mut Committed<'_>,
-    id: &str,
-) -> io::Result<bool> {
-    let Some(mut alias) = find_path_segment(id).map(str::to_owned) else { return Ok(false) };
-    let (state, key) = (step.state(), &step.working.failure_key);
-    Ok(match step.working.ids.resolve_id(committed.history, &mut alias)? {
-        IdState::Cancelled => true,
-        IdState::Unused => key.find_failure(state, &alias) == Some(Failure::Cancelled),
-        // Reading the payment instead would decode a batch for each row of a request.
-        IdState::Used => (state.get_failure_log(step.member).ids)
-            .contains(&key.compute_failed_id(&alias, Failure::Cancelled)),
-    })
 }
 
 /// Replaces `id`, the content of `quoted_key`, by that key if only the key has been used or cancelled.

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use super::aliases::has_cancelled_alias;
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
 use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
@@ -72,10 +71,6 @@ impl Submit {
                     Ok(true)
                 }
                 IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
-                IdState::Unused if has_cancelled_alias(step, committed, payment.id())? => {
-                    accept_as_failed(step, &payment, Failure::Cancelled);
-                    Ok(false)
-                }
                 IdState::Unused
                     if !queue_size.admit_payment(step, reserved_funds, &payment.request) =>
                 {

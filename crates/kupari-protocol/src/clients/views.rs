@@ -6,7 +6,6 @@ use std::io;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{MemberId, Receipt};
 
-use super::aliases::has_cancelled_alias;
 use crate::api::{
     AlertVersion, Balance, CheckVersion, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT,
     PaymentError, PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
@@ -70,8 +69,7 @@ pub(super) fn find_id_failures(
         Ok(match step.working.ids.resolve_id(committed.history, &mut id)? {
             IdState::Used => None,
             IdState::Cancelled => Some(Failure::Cancelled),
-            IdState::Unused => (step.working.failure_key.find_failure(step.state(), &id))
-                .or(has_cancelled_alias(step, committed, &id)?.then_some(Failure::Cancelled)),
+            IdState::Unused => step.working.failure_key.find_failure(step.state(), &id),
         })
     };
     ids.into_iter().map(find_failure).collect()

@@ -24,23 +24,15 @@ async fn submit_unfunded_payment(cluster: &Cluster, key: &str, id: &str) -> Paym
 async fn cancellation_with_a_normalized_path_is_rejected_and_changes_no_other_id() {
     let cluster = Cluster::start(4).await;
     let client = cluster.create_node_client(FIRST_NODE);
-    for (id, path, expected) in [("a/1", "a/1", 400), ("/b", "b", 409), ("c//", "c", 409)] {
-        submit_unfunded_payment(&cluster, id, id).await;
-        assert_eq!(cancel_at_path(&cluster, path).await, expected, "{id}");
-        assert_eq!(client.get_payment(id).await.unwrap().status, PaymentStatus::Queued, "{id}");
-        assert_eq!(cancel_at_path(&cluster, &id.replace('/', "%2F")).await, 200, "{id}");
-    }
-    assert_eq!(submit_unfunded_payment(&cluster, "b", "").await.status, PaymentStatus::Cancelled);
+    submit_unfunded_payment(&cluster, "a/1", "a/1").await;
+    assert_eq!(cancel_at_path(&cluster, "a/1").await, 400);
+    assert_eq!(client.get_payment("a/1").await.unwrap().status, PaymentStatus::Queued);
+    assert_eq!(cancel_at_path(&cluster, "a%2F1").await, 200);
     assert_eq!(cancel_at_path(&cluster, "c").await, 404);
-    for id in ["/c", "b/"] {
-        let status = submit_unfunded_payment(&cluster, id, "").await.status;
-        assert_eq!(status, PaymentStatus::Cancelled, "{id}");
+    for id in ["/b", "b/", "c//", "a/../d"] {
+        let result = client.submit_payment(&cluster.create_payment(id, 1, 1), LONG_WAIT).await;
+        assert_eq!(expect_problem(result).0, ErrorCode::InvalidField, "{id}");
     }
-    for id in ["e", "e/"] {
-        assert_eq!(submit_unfunded_payment(&cluster, id, "").await.status, PaymentStatus::Queued);
-    }
-    let result = client.submit_payment(&cluster.create_payment("a/../d", 1, 1), LONG_WAIT).await;
-    assert_eq!(expect_problem(result).0, ErrorCode::InvalidField);
 }
 
 #[tokio::test]
