@@ -41,8 +41,20 @@ const CAUSES = {
   },
 };
 
+/** Marks the expired payment with which a dismissal uses up an id. */
+export const DISMISSAL_MEMO = "Dismissed in the console";
+
 /** @param {AcceptedPayment} payment */
-function describeStatus({ status, waiting_on, refusal_reason }) {
+function describeStatus(payment) {
+  const { status, waiting_on, refusal_reason } = payment;
+  if (status === "expired" && payment.memo === DISMISSAL_MEMO) {
+    return { label: "dismissed", tone: "bad", meaning: "Not paid, because it was dismissed." };
+  }
+  if (waiting_on === "process_after" && BigInt(payment.shortfall_minor ?? 0) > 0n) {
+    const outcome = payment.on_insufficient_funds === "refuse" ? "is refused" : "waits for funds";
+    const meaning = `Unless funds arrive first, it ${outcome} when its time comes.`;
+    return { label: "scheduled", tone: "warning", meaning };
+  }
   return { ...STATUSES[status], ...CAUSES[waiting_on ?? refusal_reason ?? ""] };
 }
 
@@ -102,11 +114,12 @@ function listSubmittedFields(payment) {
 /** @param {NewPayment | AcceptedPayment} payment */
 export function createPaymentSummary(payment) {
   const isQueued = "on_insufficient_funds" in payment && payment.on_insufficient_funds === "queue";
+  const refusalNote = payment.process_after && "It is refused if funds are missing when it is due.";
   const isOverdue = Date.parse(payment.process_after ?? "") <= Date.now();
   return createFieldList([
     ...listSubmittedFields(payment),
     ["Due", isOverdue ? 'Now, because "Not before" has passed on this computer.' : null],
-    ["Without funds", isQueued ? "It waits for up to 24 hours." : null],
+    ["Without funds", isQueued ? "It waits for up to 24 hours." : refusalNote],
   ]);
 }
 
@@ -119,7 +132,9 @@ export function createPaymentDetails(payment) {
       "Shortfall",
       payment.shortfall_minor && `${formatAmount(payment.shortfall_minor)} ${payment.currency}`,
     ],
-    ["Time", formatTime("timestamp" in payment ? payment.timestamp : payment.accepted_at)],
+    "timestamp" in payment
+      ? ["Time", formatTime(payment.timestamp)]
+      : ["Accepted", formatTime(payment.accepted_at)],
     ["Payer", createIsolatedText(payment.payer)],
     ...listSubmittedFields(payment),
     ["Expires", payment.expires_at && formatTime(payment.expires_at)],

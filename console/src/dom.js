@@ -103,7 +103,13 @@ export function createTable(className, columns, items) {
  * @param {HTMLElement} container
  */
 export function isInUse(container) {
-  return container.querySelector("button:is(:hover, :focus-visible)") !== null;
+  // On a touch screen, `:hover` stays on the last button that was tapped.
+  const canHover = !matchMedia("(hover: none) and (pointer: coarse)").matches;
+  return (
+    container.querySelector(
+      canHover ? "button:is(:hover, :focus-visible)" : "button:focus-visible",
+    ) !== null
+  );
 }
 
 /**

@@ -90,8 +90,9 @@ async function downloadFile(client, path, fileName, format) {
  */
 export function createDownloadButton(client, path, baseName, format, className) {
   let isRunning = false;
-  return createButton(format.label, className, async () => {
-    if (!isRunning) {
+  return createButton(format.label, className, async (event) => {
+    // A small file is complete before the second click of a double click.
+    if (!isRunning && event.detail <= 1) {
       isRunning = true;
       await downloadFile(client, path, `${baseName}.${format.extension}`, format);
       isRunning = false;

@@ -75,6 +75,16 @@ function createCandidate(payment, attemptNumber) {
 }
 
 /**
+ * @param {ApiClient} client
+ * @param {NewPayment} payment
+ */
+async function findDuplicate(client, payment) {
+  /** @type {{result: {data: [PaymentCheck]}}} */
+  const { result } = await client.postJson("payment-checks", {}, [payment]);
+  return result.data[0].duplicate_of;
+}
+
+/**
  * Returns the first candidate whose id is unused, and the latest payment that may have paid the same
  * invoice. A failed attempt, another payee's equal number, or another invoice with the same derived
  * id only uses up an id.
@@ -100,11 +110,10 @@ export async function checkPayment(client, payment) {
         if (error) {
           throw new ApiError(error);
         }
-        return {
-          payment: createCandidate(payment, start + index),
-          earlier: duplicate_of ?? earlier,
-          checkVersion,
-        };
+        const candidate = createCandidate(payment, start + index);
+        // The node treats a request as one file, in which a used candidate may be another leg.
+        const duplicate = index === 0 ? duplicate_of : await findDuplicate(client, candidate);
+        return { payment: candidate, earlier: duplicate ?? earlier, checkVersion };
       }
       // If both ids are derived, `duplicate_of` tells whether the invoices are the same.
       const isDerived = [payment, existing].every((it) => derivePaymentId(it) === payment.id);

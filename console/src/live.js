@@ -12,6 +12,8 @@ import { createPaymentTable, listPayments } from "./payments.js";
 import { sleep } from "./time.js";
 
 const FINAL_STATUSES = ["saved", "settled", "refused", "cancelled", "expired"];
+/** The feed is followed from its end, so the tab stores the account events that it has shown. */
+export const NOTICES_KEY = `kupari.notices${location.pathname}`;
 const WAITING_PAGE_SIZE = 5;
 const EVENT_LIMIT = 2000;
 const POLL_DELAY_MS = 200;
@@ -116,14 +118,26 @@ export function startLiveView(client, member) {
   pauseButton.addEventListener("click", () => {
     pauseButton.ariaPressed = String(pauseButton.ariaPressed !== "true");
   });
+  // Closing a dialog returns the focus to its row, which would pause the list for a user of the mouse.
+  container.addEventListener(
+    "click",
+    (event) => {
+      if (event.detail > 0 && event.target instanceof HTMLElement) {
+        event.target.blur();
+      }
+    },
+    { capture: true },
+  );
   let renderedPayments = activity.recentPayments;
   let renderedNotices = activity.notices;
+  activity.notices = JSON.parse(sessionStorage.getItem(NOTICES_KEY) ?? "[]");
   setInterval(() => {
     const currentSecond = Math.floor(client.getTimeMs() / 1000);
     renderRates(activity, currentSecond);
     renderFinalityChart(activity, currentSecond);
     if (renderedNotices !== activity.notices) {
       renderedNotices = activity.notices;
+      sessionStorage.setItem(NOTICES_KEY, JSON.stringify(renderedNotices));
       getElement("notices", HTMLElement).replaceChildren(...createNoticeItems(renderedNotices));
     }
     const isPaused =
@@ -137,12 +151,22 @@ export function startLiveView(client, member) {
     }
   }, RENDER_INTERVAL_MS);
   void followEvents(client, activity);
-  const waitingList = new PagedList(
-    client,
-    "payments",
-    getElement("waiting-payments", HTMLElement),
-    createPaymentTable.bind(null, client),
-    WAITING_PAGE_SIZE,
-  );
-  return () => waitingList.loadFirstPage({ status: "queued" });
+  /** @param {string} containerId */
+  const createList = (containerId) =>
+    new PagedList(
+      client,
+      "payments",
+      getElement(containerId, HTMLElement),
+      createPaymentTable.bind(null, client),
+      WAITING_PAGE_SIZE,
+    );
+  const [pendingList, queuedList] = [
+    createList("pending-payments"),
+    createList("waiting-payments"),
+  ];
+  return () =>
+    Promise.all([
+      pendingList.loadFirstPage({ status: "pending" }),
+      queuedList.loadFirstPage({ status: "queued" }),
+    ]);
 }

@@ -61,6 +61,9 @@ function listWarnings(status) {
   return [
     ...(waiting_on ? [describeOutage(status)] : []),
     ...warnings.map((warning) => `For your administrator: ${warning}.`),
+    ...(node?.siblings ?? [])
+      .filter(({ connected }) => !connected)
+      .map(({ replica }) => `For your administrator: there is no connection to server ${replica}.`),
     ...(deadlineHeight
       ? [
           `The ledger needs this member's answer by block ${deadlineHeight}. It is at block ${node.ledger_height}.`,
@@ -90,10 +93,11 @@ function renderQuorum({ member_status, member_count, quorum_size }) {
     renderUnknownQuorum();
     return;
   }
+  const absentNames = member_status?.absent_members.join(", ");
   setText("quorum-margin", margin < 0 ? `${-margin} short` : `${margin} to spare`);
   setText(
     "quorum-note",
-    `${connectedCount} of ${member_count} members connected, ${quorum_size} needed.`,
+    `${connectedCount} of ${member_count} members connected, ${quorum_size} needed.${absentNames ? ` Offline: ${absentNames}.` : ""}`,
   );
 }
 

@@ -86,11 +86,18 @@ export class PagedList {
   }
 
   /** @param {(string | null)[]} cursors */
-  #openPage(cursors) {
+  async #openPage(cursors) {
+    const focusedButton = this.#buttons.find((button) => button.matches(":focus-visible"));
     this.#clearPage("note", "Loading…");
     this.#cursors = cursors;
     this.#isOpening = true;
-    return this.#loadPage();
+    await this.#loadPage();
+    if (
+      focusedButton &&
+      [document.body, focusedButton].some((it) => it === document.activeElement)
+    ) {
+      [focusedButton, ...this.#buttons].find((button) => !button.hidden)?.focus();
+    }
   }
 
   async #loadPage() {

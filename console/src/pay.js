@@ -11,18 +11,20 @@
 /** @import { CheckedPayment } from "./duplicates.js" */
 /** @import { Balance, ListedPayment, Payment, PaymentCheck, PaymentDraft, Status } from "./types.js" */
 /** @import { StoredPayment } from "./unanswered.js" */
+import { formatPaymentAmount } from "./amount.js";
 import { ApiError, describeError } from "./api.js";
 import {
   canBePaid,
   createPaymentDetails,
   createPaymentSummary,
+  DISMISSAL_MEMO,
   isFailed,
   isUncertain,
 } from "./details.js";
 import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
 import { checkPayment } from "./duplicates.js";
 import { fillForm, readPayment } from "./pay-form.js";
-import { waitForChange } from "./payments.js";
+import { waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
 import { UnansweredPayments } from "./unanswered.js";
 
@@ -30,7 +32,7 @@ const ID_TAKEN_TEXT = "Not sent, because another payment has been submitted with
 const DISMISSED_TEXT = "Not paid, because its id was cancelled or dismissed.";
 /** A payment with these fields is never paid, because `expires_at` is in the past. */
 const DISMISSAL_FIELDS = {
-  memo: "Dismissed in the console",
+  memo: DISMISSAL_MEMO,
   process_after: null,
   expires_at: "2000-01-01T00:00:00Z",
 };
@@ -50,6 +52,11 @@ function hasErrorCode(error, code) {
  */
 function isRejection(error) {
   return error instanceof ApiError && error.status < 500 && !error.isRetryable;
+}
+
+/** @param {StoredPayment} stored */
+function describePayment({ payment }) {
+  return `${formatPaymentAmount(payment)} to ${payment.payee}`;
 }
 
 /**
@@ -113,9 +120,9 @@ export class PaymentForm {
     }
   }
 
-  #startNextPayment() {
+  #startNextPayment(message = "") {
     if (!this.#showUnansweredPayment("")) {
-      this.#showForm("");
+      this.#showForm(message);
     }
   }
 
@@ -174,7 +181,9 @@ export class PaymentForm {
     try {
       const check = await checkPayment(this.#client, draft.payment);
       if (this.#form.checkVisibility()) {
-        showReview(check.payment, check.earlier, () => this.#confirmPayment(draft, check));
+        showReview(this.#client, check.payment, check.earlier, () =>
+          this.#confirmPayment(draft, check),
+        );
       }
     } catch (error) {
       showError(`Not sent. ${describeError(error)}`);
@@ -256,7 +265,8 @@ export class PaymentForm {
       }
     } catch (error) {
       if (hasErrorCode(error, "id_conflict")) {
-        this.#repeatReview(stored, ID_TAKEN_TEXT);
+        // Another tab's dismissal also takes the id.
+        await this.#resolvePayment(stored, () => Promise.reject(error));
       } else if (hasErrorCode(error, "check_outdated")) {
         await onOutdated();
       } else {
@@ -317,7 +327,7 @@ export class PaymentForm {
         "It has not arrived, but another payment of its invoice has.",
       );
       if (this.#outcome.checkVisibility()) {
-        showReview(stored.payment, earlier, submitPayment);
+        showReview(this.#client, stored.payment, earlier, submitPayment);
       }
     });
   }
@@ -329,9 +339,11 @@ export class PaymentForm {
    * @param {StoredPayment} stored
    */
   #dismissPayment(stored) {
-    const removePayment = () => {
+    const removePayment = (
+      message = "Dismissed in this browser only. Look it up before you enter it again.",
+    ) => {
       this.#unanswered.removePayment(stored);
-      this.#startNextPayment();
+      this.#startNextPayment(message);
     };
     const submitDismissal = async () => {
       try {
@@ -341,7 +353,7 @@ export class PaymentForm {
         if (canBePaid(result)) {
           void this.#followPayment(stored, result, false);
         } else {
-          removePayment();
+          removePayment(`${describePayment(stored)}: Not paid, dismissed.`);
         }
       } catch (error) {
         if (!hasErrorCode(error, "id_conflict")) {
@@ -354,7 +366,11 @@ export class PaymentForm {
       // After a rollback, `not_ready` lasts as long as the payee is offline.
       if (isRejection(error) || hasErrorCode(error, "not_ready")) {
         const cause = `It could not be stopped. It may have been paid, or be paid even after you dismiss it. ${describeError(error)}`;
-        this.#showUnknownOutcome(stored, cause, createButton("Dismiss anyway", "", removePayment));
+        this.#showUnknownOutcome(
+          stored,
+          cause,
+          createButton("Dismiss anyway", "", () => removePayment()),
+        );
       } else {
         this.#showUnknownOutcome(stored, describeError(error));
       }
@@ -405,9 +421,10 @@ export class PaymentForm {
         BigInt(payment.amount_minor) - BigInt(balance?.available_minor ?? payment.amount_minor);
       shortfall_minor = shortfall > 0n ? String(shortfall) : undefined;
       const queuePayment = () => {
-        this.#restoreForm(stored, "");
-        getElement("pay-policy", HTMLSelectElement).value = "queue";
-        this.#form.requestSubmit();
+        if (this.#restoreForm(stored, "")) {
+          getElement("pay-policy", HTMLSelectElement).value = "queue";
+          this.#form.requestSubmit();
+        }
       };
       buttons.push(createButton("Queue until funded", "primary", queuePayment));
     }
@@ -426,17 +443,35 @@ export class PaymentForm {
    * @param {string} errorText
    */
   #repeatReview(stored, errorText) {
-    this.#restoreForm(stored, errorText);
-    void this.#reviewPayment(stored.draft);
+    if (this.#restoreForm(stored, errorText)) {
+      void this.#reviewPayment(stored.draft);
+    }
   }
 
   /**
+   * Returns `stored` to the form, and whether it did so. If the form has another draft, the user chooses.
    * @param {StoredPayment} stored
    * @param {string} errorText
    */
   #restoreForm(stored, errorText) {
-    fillForm(stored.draft);
-    this.#showForm(errorText);
+    const replaceDraft = () => {
+      fillForm(stored.draft);
+      this.#showForm(errorText);
+    };
+    const hasDraft = [...this.#form.querySelectorAll("input")].some((input) => input.value !== "");
+    if (hasDraft) {
+      this.#showOutcome(
+        "Not paid",
+        [createPaymentSummary(stored.payment), createElement("p", "error", errorText)],
+        [
+          createButton("Edit this instead", "", replaceDraft),
+          createButton("Return to your draft", "primary", () => this.#startNextPayment()),
+        ],
+      );
+    } else {
+      replaceDraft();
+    }
     this.#markAnswered(stored);
+    return !hasDraft;
   }
 }

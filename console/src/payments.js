@@ -3,8 +3,8 @@
 /** @import { ApiClient } from "./api.js" */
 /** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
 import { formatAmount, formatPaymentAmount } from "./amount.js";
-import { ApiError, describeError } from "./api.js";
-import { canBePaid, createPaymentDetails, createStatusBadge, isFailed, isPaid } from "./details.js";
+import { describeError } from "./api.js";
+import { canBePaid, createPaymentDetails, createStatusBadge, isPaid } from "./details.js";
 import {
   createButton,
   createElement,
@@ -14,11 +14,10 @@ import {
   showErrorToast,
 } from "./dom.js";
 import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
+import { getPaymentPath, waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
-import { formatTime, sleep } from "./time.js";
+import { formatTime } from "./time.js";
 
-const POLL_DELAY_MS = 1000;
-const LOST_TEXT = "Your servers no longer have this payment. Enter it again if it is still due.";
 /** The number of newest payments with one text among which a replacement is searched for. */
 const REPLACEMENT_SEARCH_LIMIT = 100;
 
@@ -81,46 +80,6 @@ export function createPaymentTable(client, payments) {
     ],
     payments,
   );
-}
-
-/** @param {{id: string | null}} payment An outgoing one. */
-function getPaymentPath({ id }) {
-  return `payments/${encodeURIComponent(String(id))}`;
-}
-
-/**
- * Returns the next state of an unfinished payment, or null if there is none while `isShown`.
- * Meanwhile, the status in `details` shows any error of the latest lookup.
- * @param {ApiClient} client
- * @param {Payment | ListedPayment} payment
- * @param {HTMLElement} details From `createPaymentDetails`.
- * @param {() => boolean} isShown
- */
-export async function waitForChange(client, payment, details, isShown) {
-  const status = details.querySelector(".payment-status");
-  const warning = createElement("span", "error", " It cannot be updated, and may be out of date.");
-  let isLost = false;
-  while (!isPaid(payment) && !isFailed(payment) && isShown()) {
-    await sleep(POLL_DELAY_MS);
-    try {
-      /** @type {Payment} */
-      const latest = await client.getJson(getPaymentPath(payment));
-      warning.remove();
-      if (isLost || latest.status !== payment.status || latest.waiting_on !== payment.waiting_on) {
-        return isShown() ? latest : null;
-      }
-    } catch (error) {
-      if (!(error instanceof ApiError && error.code === "not_found")) {
-        if (!warning.isConnected) {
-          status?.append(warning);
-        }
-      } else if (!isLost || warning.isConnected) {
-        isLost = true;
-        status?.replaceChildren(createElement("span", "badge bad", "lost"), ` ${LOST_TEXT}`);
-      }
-    }
-  }
-  return null;
 }
 
 /**
@@ -232,7 +191,7 @@ async function showPaymentDialog(client, payment, errorText = "") {
   if (client.canPay && payment.waiting_on === "confirmation") {
     const reviewPayment = () =>
       awaitInDialog(client, payment, "Checking", findReplacement(client, payment), (earlier) =>
-        showReview(payment, earlier, () => changePayment("confirm")),
+        showReview(client, payment, earlier, () => changePayment("confirm")),
       );
     buttons.push(createButton("Confirm payment", "primary", reviewPayment));
   }

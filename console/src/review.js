@@ -1,17 +1,49 @@
 /** @file The dialog through which every payment of the console passes. */
 
+/** @import { ApiClient } from "./api.js" */
 /** @import { ListedPayment, NewPayment, Payment } from "./types.js" */
 import { formatPaymentAmount } from "./amount.js";
-import { createPaymentDetails, createPaymentSummary, isPaid, isUncertain } from "./details.js";
-import { closeDialog, createButton, createElement, showDialog } from "./dom.js";
+import {
+  createPaymentDetails,
+  createPaymentSummary,
+  isFailed,
+  isPaid,
+  isUncertain,
+} from "./details.js";
+import { closeDialog, createButton, createElement, setText, showDialog } from "./dom.js";
+import { waitForChange } from "./payment-updates.js";
+
+/** @param {Payment | ListedPayment} earlier */
+function describeEarlierPayment(earlier) {
+  if (isFailed(earlier)) {
+    return isUncertain(earlier) ? "May have been paid" : "Submitted before, but not paid";
+  }
+  return isPaid(earlier) ? "Already paid" : "Already submitted";
+}
+
+/**
+ * Updates `details` and the dialog's title until `earlier` is final or the dialog closes.
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} earlier
+ * @param {HTMLElement} details
+ */
+async function followEarlierPayment(client, earlier, details) {
+  const latest = await waitForChange(client, earlier, details, () => details.checkVisibility());
+  if (latest) {
+    details.replaceChildren(...createPaymentDetails(latest).children);
+    setText("dialog-title", describeEarlierPayment(latest));
+    await followEarlierPayment(client, latest, details);
+  }
+}
 
 /**
  * Shows `payment`, and calls `onConfirm` at most once.
+ * @param {ApiClient} client
  * @param {NewPayment | Payment | ListedPayment} payment
  * @param {ListedPayment | undefined} earlier A payment of the same invoice, which the user must override.
  * @param {() => unknown} onConfirm
  */
-export function showReview(payment, earlier, onConfirm) {
+export function showReview(client, payment, earlier, onConfirm) {
   const label = `Pay ${formatPaymentAmount(payment)}${earlier ? " again" : ""}`;
   const button = createButton(label, "primary", (event) => {
     // The second click of a double click was aimed at whatever was there before.
@@ -30,18 +62,14 @@ export function showReview(payment, earlier, onConfirm) {
     button.disabled = !checkbox.checked;
   });
   button.disabled = true;
+  const details = createPaymentDetails(earlier);
   const content = [
-    createElement(
-      "div",
-      "notice stack",
-      createElement("h2", "", "The earlier payment"),
-      createPaymentDetails(earlier),
-    ),
+    createElement("div", "notice stack", createElement("h2", "", "The earlier payment"), details),
     createElement("h2", "", "This payment"),
     createPaymentSummary(payment),
     createElement("label", "checkbox", checkbox, "This is not a duplicate. Pay it anyway."),
     note,
   ];
-  const title = isPaid(earlier) ? "Already paid" : "Already submitted";
-  showDialog(isUncertain(earlier) ? "May have been paid" : title, content, [button]);
+  showDialog(describeEarlierPayment(earlier), content, [button]);
+  void followEarlierPayment(client, earlier, details);
 }

@@ -1,6 +1,7 @@
 /** @file The search page. */
 
 /** @import { ApiClient } from "./api.js" */
+import { parseAmount } from "./amount.js";
 import { getElement } from "./dom.js";
 import { PagedList } from "./paged-list.js";
 import { findMemberName } from "./pay-form.js";
@@ -28,7 +29,7 @@ function readQuery(form) {
   }
   const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
   /** @type {Record<string, string>} */
-  const { since, until, counterparty, ...filters } = Object.fromEntries(
+  const { since, until, counterparty, amount_minor, ...filters } = Object.fromEntries(
     fields.filter(([, value]) => value),
   );
   if (since && until && since > until) {
@@ -42,6 +43,7 @@ function readQuery(form) {
   return {
     ...filters,
     text_match: "loose",
+    ...(amount_minor && { amount_minor: String(parseAmount(amount_minor)) }),
     ...(name && { counterparty: name }),
     ...(since && { since: getStartOfDay(since, 0) }),
     ...(until && { until: getStartOfDay(until, 1) }),
@@ -56,7 +58,13 @@ export function createSearchPage(client) {
   const form = getElement("search-form", HTMLFormElement);
   const container = getElement("search-results", HTMLElement);
   const list = new PagedList(client, "payments", container, createPaymentTable.bind(null, client));
+  for (const field of form.querySelectorAll("input, select")) {
+    Object.assign(field, {
+      value: history.state?.filters?.[field.getAttribute("name") ?? ""] ?? "",
+    });
+  }
   const runSearch = () => {
+    history.replaceState({ filters: Object.fromEntries(new FormData(form)) }, "");
     try {
       void list.loadFirstPage(readQuery(form));
     } catch (error) {

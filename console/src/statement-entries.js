@@ -70,7 +70,7 @@ async function readEntries(client, path) {
 export async function showEntries(client, path, title) {
   const frame = createElement("div", "table-frame entries", "Loading…");
   const note = createElement("p", "note");
-  showDialog(title, [frame, note], []);
+  showDialog(title, [note, frame], []);
   try {
     const { entries, isComplete } = await readEntries(client, path);
     frame.replaceChildren(

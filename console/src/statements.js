@@ -8,7 +8,7 @@ import { createButton, createElement, createTable, getElement } from "./dom.js";
 import { createDownloadButton, STATEMENT_FORMATS } from "./download.js";
 import { PagedList } from "./paged-list.js";
 import { showEntries } from "./statement-entries.js";
-import { formatTime, INVALID_DATE_TEXT } from "./time.js";
+import { formatUtcTime, INVALID_DATE_TEXT } from "./time.js";
 
 const DAYS_PER_PAGE = 7;
 
@@ -122,9 +122,9 @@ function createStatementTable(client, statements, hasLastDay) {
     [
       { title: "Number", className: "", createCell: (statement) => String(statement.number) },
       {
-        title: "Settled",
+        title: "Settled (UTC)",
         className: "",
-        createCell: (statement) => formatTime(statement.settled_at),
+        createCell: (statement) => formatUtcTime(statement.settled_at),
       },
       ...FIGURE_COLUMNS,
       {

@@ -11,6 +11,11 @@ export function formatTime(timestamp) {
   return DATE_TIME.format(new Date(timestamp));
 }
 
+/** @param {string} timestamp RFC 3339. */
+export function formatUtcTime(timestamp) {
+  return new Date(timestamp).toLocaleString("sv-SE", { timeZone: "UTC" });
+}
+
 /** @param {number} durationMs */
 export function formatLatency(durationMs) {
   return durationMs < 1000 ? `${durationMs} ms` : `${Number((durationMs / 1000).toFixed(1))} s`;

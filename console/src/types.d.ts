@@ -49,6 +49,7 @@ interface PaymentFields {
   shipment?: string;
   leg?: string;
   priority?: string;
+  on_insufficient_funds?: string;
   process_after?: string;
   shortfall_minor?: string;
   expires_at?: string;
@@ -143,7 +144,7 @@ export interface Status {
     challenge_window_seconds_left: number | null;
     challenge_deadline_height: number | null;
   } | null;
-  member_status: { connected_member_count: number } | null;
+  member_status: { connected_member_count: number; absent_members: string[] } | null;
 }
 
 export interface StatementSummary {

@@ -1,6 +1,7 @@
 /** @file The confirmed payments that have no definite answer yet. All tabs share them. */
 
 /** @import { NewPayment, PaymentDraft, Status } from "./types.js" */
+import { getElement } from "./dom.js";
 import { createRandomId, isAutomaticId } from "./duplicates.js";
 
 /**
@@ -19,6 +20,12 @@ export class UnansweredPayments {
   constructor({ network_id, member }) {
     this.#keyPrefix = `kupari.confirmed/${network_id}/${member}/`;
     this.#legacyKeyPrefix = `kupari.unanswered/${member}/`;
+    addEventListener("storage", () => this.#renderBanner());
+    this.#renderBanner();
+  }
+
+  #renderBanner() {
+    getElement("unanswered", HTMLElement).hidden = this.findPayment() === undefined;
   }
 
   /**
@@ -30,6 +37,7 @@ export class UnansweredPayments {
   addPayment(draft, payment) {
     const key = this.#keyPrefix + createRandomId();
     localStorage.setItem(key, JSON.stringify({ draft, payment }));
+    this.#renderBanner();
     return { key, draft, payment };
   }
 
@@ -56,5 +64,6 @@ export class UnansweredPayments {
   /** @param {StoredPayment} stored */
   removePayment({ key }) {
     localStorage.removeItem(key);
+    this.#renderBanner();
   }
 }

@@ -28,7 +28,6 @@ use kupari_types::text::may_have_equivalent;
 use crate::api::{
     AccountRequest, AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, FeedRequest,
     MAX_EVENT_LIMIT, MemberStatus, QueueRequest, Request, RequestError, Response,
-    find_path_segment,
 };
 use crate::catch_up::audit::import_receipt;
 use crate::chain::Chain;
@@ -168,9 +167,7 @@ fn check_spellings(
 ) -> io::Result<()> {
     let mut check_id = |id: &String| {
         if may_have_equivalent(id) {
-            for id in find_path_segment(id).into_iter().chain([id.as_str()]) {
-                step.working.ids.resolve_id(committed.history, &mut id.to_owned())?;
-            }
+            step.working.ids.resolve_id(committed.history, &mut id.clone())?;
         }
         Ok(())
     };

@@ -31,6 +31,10 @@ pub struct PaymentQuery {
     pub reference_contains: Option<String>,
     /// A part of the memo, like `reference_contains`.
     pub memo_contains: Option<String>,
+    /// A part of the invoice number, like `reference_contains`.
+    pub invoice_contains: Option<String>,
+    /// The exact amount in minor units. It has no index, so pages may be short.
+    pub amount_minor: Option<u64>,
     /// The invoice number.
     pub invoice: Option<String>,
     /// The shipment id.

@@ -56,6 +56,7 @@ const MODULES: &[Asset] = &include_modules![
     "paged-list.js",
     "pay-form.js",
     "pay.js",
+    "payment-updates.js",
     "payments.js",
     "review.js",
     "search.js",

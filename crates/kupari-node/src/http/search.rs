@@ -135,8 +135,9 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         direction: query.direction,
         status: query.status,
         id: query.id,
+        amount: query.amount_minor,
         texts: [query.reference, None, query.invoice, query.shipment, query.leg],
-        text_parts: [query.reference_contains, query.memo_contains]
+        text_parts: [query.reference_contains, query.memo_contains, query.invoice_contains]
             .map(|part| Some(fold_text(&part?))),
         text_match: query.text_match.unwrap_or_default(),
         selector: None,

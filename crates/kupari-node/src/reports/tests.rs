@@ -28,7 +28,7 @@ fn create_random_filter(rng: &mut StdRng, end_ms: u64) -> Filter {
         status: statuses.choose(rng).copied().filter(|_| c),
         id: d.then(|| format!("Text {}", rng.random_range(0..300))),
         texts: [e.then(|| format!("Text {}", rng.random_range(0..9))), None, None, None, None],
-        text_parts: [f.then(|| "text 3".to_owned()), None],
+        text_parts: [f.then(|| "text 3".to_owned()), None, None],
         since_ms: g.then(|| rng.random_range(0..end_ms)),
         until_ms: h.then(|| rng.random_range(0..end_ms)),
         ..Filter::default()

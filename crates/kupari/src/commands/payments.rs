@@ -79,6 +79,8 @@ pub async fn run(args: Args) -> Result<()> {
         reference: args.reference,
         reference_contains: args.reference_contains,
         memo_contains: args.memo_contains,
+        invoice_contains: None,
+        amount_minor: None,
         invoice: args.invoice,
         shipment: args.shipment,
         leg: args.leg,

@@ -21,12 +21,13 @@ pub struct Filter {
     pub direction: Option<Direction>,
     pub status: Option<PaymentStatus>,
     pub id: Option<String>,
+    pub amount: Option<u64>,
     /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
     pub texts: [Option<String>; 5],
     pub text_match: TextMatch,
     pub selector: Option<Arc<PaymentSelector>>,
     /// Parts of the first texts, after [`fold_text`].
-    pub text_parts: [Option<String>; 2],
+    pub text_parts: [Option<String>; 3],
     pub since_ms: Option<u64>,
     pub until_ms: Option<u64>,
 }
@@ -39,6 +40,7 @@ impl Filter {
         self.counterparty.is_none_or(|counterparty| counterparty == row.counterparty)
             && self.direction.is_none_or(|direction| direction == row.direction)
             && self.status.is_none_or(|status| status == row.get_public_status())
+            && self.amount.is_none_or(|amount| amount == row.amount)
             && self.overlaps_times(TimeRange::new(row.time_ms))
             && self
                 .id
