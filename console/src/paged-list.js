@@ -6,6 +6,8 @@ import { ApiError, describeError } from "./api.js";
 import { createButton, createElement, isInUse, replaceContent } from "./dom.js";
 import { sleep } from "./time.js";
 
+const UNCONFIRMED_TEXT =
+  "Other members have not confirmed the latest cancellations, refusals or expiries in this list yet.";
 const DEFAULT_PAGE_SIZE = 50;
 const REFRESH_DELAY_MS = 2000;
 /** The pause after a refresh, as a multiple of its duration. It limits the load of a slow search. */
@@ -100,7 +102,7 @@ export class PagedList {
     }
   }
 
-  async #loadPage() {
+  async #loadPage(allowsUnconfirmed = false) {
     const loadNumber = ++this.#loadCount;
     /** @type {T[]} */
     let items = [];
@@ -117,6 +119,7 @@ export class PagedList {
         const page = await this.#client.getJson(this.#path, {
           ...query,
           limit,
+          ...(allowsUnconfirmed && { allow_unconfirmed: "true" }),
           ...(cursor && { cursor }),
         });
         if (loadNumber !== this.#loadCount) {
@@ -130,8 +133,16 @@ export class PagedList {
         return;
       }
       this.#showPage(items, cursor);
+      if (allowsUnconfirmed) {
+        this.#showMessage("error", UNCONFIRMED_TEXT);
+      }
     } catch (error) {
       if (loadNumber !== this.#loadCount) {
+        return;
+      }
+      const isNotReady = error instanceof ApiError && error.code === "not_ready";
+      if (isNotReady && this.#path === "payments" && !allowsUnconfirmed) {
+        await this.#loadPage(true);
         return;
       }
       // A rollback invalidates the cursors of all pages.

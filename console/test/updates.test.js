@@ -108,6 +108,13 @@ testSignedIn(
     await page.getByText("Offline: member-2, member-3").waitFor();
     await devnet.runCommand("pay --member 0 --payee member-1 --amount 77.77 --wait 0s");
     await page.locator("#pending-payments").getByText("77.77").waitFor();
+    await devnet.runCommand(
+      "pay --member 0 --payee member-1 --amount 88.88 --id late --process-after 2999-01-01T00:00Z",
+    );
+    await assert.rejects(devnet.runCommand("cancel --member 0 --id late --retry-timeout 0s"));
+    const results = await searchPayments(page, {});
+    await results.getByText("have not confirmed the latest cancellations").waitFor();
+    await results.getByText("88.88").waitFor();
     await devnet.runCommand("devnet kill --node 0.1");
     await page.getByText("no connection to server 1").waitFor();
   },

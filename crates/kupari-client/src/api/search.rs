@@ -35,6 +35,9 @@ pub struct PaymentQuery {
     pub invoice_contains: Option<String>,
     /// The exact amount in minor units. It has no index, so pages may be short.
     pub amount_minor: Option<u64>,
+    /// If true, a failure that no quorum has backed up yet is listed, instead of causing `not_ready`.
+    /// The loss of the member's disks can undo such a failure.
+    pub allow_unconfirmed: Option<bool>,
     /// The invoice number.
     pub invoice: Option<String>,
     /// The shipment id.

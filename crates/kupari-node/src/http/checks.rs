@@ -23,7 +23,9 @@ use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::{parse_object, split_rows};
 use super::payments::convert_request;
 use super::reports::fetch_listing;
-use super::search::{ROW_BYTES, convert_row, create_page_response, fetch_page, parse_cursor};
+use super::search::{
+    ROW_BYTES, convert_row, create_page_response, fetch_page, parse_cursor, wait_for_failure_backup,
+};
 use super::{Api, ApiState};
 use crate::clock::read_unix_time_ms;
 use crate::reports::{
@@ -351,5 +353,7 @@ async fn fetch_match_page(
         selector: Some(selector),
         ..Filter::default()
     };
-    fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await
+    let page = fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await?;
+    wait_for_failure_backup(api, &page.0).await?;
+    Ok(page)
 }

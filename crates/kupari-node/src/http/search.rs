@@ -41,10 +41,14 @@ pub(super) async fn list_payments(
 ) -> Result<HttpResponse, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)? as usize;
     let cursor = parse_cursor(query.cursor.as_deref(), query.order.unwrap_or_default())?;
+    let allows_unconfirmed = query.allow_unconfirmed == Some(true);
     let filter = create_filter(&api.node, query)?;
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
     check_no_match_is_forgotten(&api, &filter).await?;
     let (rows, next_cursor) = fetch_page(&api, Search::new(filter, cursor, limit)).await?;
+    if !allows_unconfirmed {
+        wait_for_failure_backup(&api, &rows).await?;
+    }
     create_page_response(&api, rows, next_cursor)
 }
 
@@ -90,14 +94,13 @@ pub(super) async fn fetch_page(
         (progress, search) =
             permit.run_blocking(move || (search.advance(&reports, listing), search)).await?;
         if let Progress::Complete(next_cursor) = progress? {
-            wait_for_failure_backup(api, &search.rows).await?;
             return Ok((search.rows, next_cursor));
         }
     }
 }
 
 /// Returns once no rollback can undo a failure among `rows`.
-async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiError> {
+pub(super) async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiError> {
     let ids: Vec<_> = (rows.iter().filter(|row| row.get_public_status().is_failed()))
         .filter_map(|row| Some(row.remittance.as_ref()?.id.clone()))
         .collect();

@@ -81,6 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
         memo_contains: args.memo_contains,
         invoice_contains: None,
         amount_minor: None,
+        allow_unconfirmed: None,
         invoice: args.invoice,
         shipment: args.shipment,
         leg: args.leg,
