@@ -51,7 +51,7 @@ function describeStatus(payment) {
     return { label: "dismissed", tone: "bad", meaning: "Not paid, because it was dismissed." };
   }
   if (waiting_on === "process_after" && BigInt(payment.shortfall_minor ?? 0) > 0n) {
-    const outcome = payment.on_insufficient_funds === "refuse" ? "is refused" : "waits for funds";
+    const outcome = payment.on_insufficient_funds === "refuse" ? "is refused" : "is not paid";
     const meaning = `Unless funds arrive first, it ${outcome} when its time comes.`;
     return { label: "scheduled", tone: "warning", meaning };
   }

@@ -428,7 +428,8 @@ export class PaymentForm {
       };
       buttons.push(createButton("Queue until funded", "primary", queuePayment));
     }
-    const details = createPaymentDetails({ ...payment, shortfall_minor });
+    const { on_insufficient_funds } = stored.payment;
+    const details = createPaymentDetails({ ...payment, shortfall_minor, on_insufficient_funds });
     this.#showOutcome(title, [details], buttons);
     this.#markAnswered(stored);
     const latest = await waitForChange(this.#client, payment, details, () => details.isConnected);

@@ -49,6 +49,7 @@ interface PaymentFields {
   shipment?: string;
   leg?: string;
   priority?: string;
+  /** Set by the console in a payment that it has just submitted. */
   on_insufficient_funds?: string;
   process_after?: string;
   shortfall_minor?: string;
