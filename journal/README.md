@@ -8,9 +8,12 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
+- [Checkpoints that span several blocks](decisions/checkpoint-uploads.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
 - [Column profiles](decisions/column-profiles.md)
+- [Changing the committee](decisions/committee-handover.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
+- [Seals that members demand to end a handover](decisions/demanded-seals.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
 - [One duplicate rule](decisions/duplicate-rule.md)
 - [Failover and return on real processes](decisions/failover.md)
@@ -18,6 +21,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [One black-box checker](decisions/fault-test.md)
 - [A running total in every event that moves money](decisions/feed-totals.md)
 - [Final blocks, and one restore for the loss of both copies](decisions/final-blocks.md)
+- [The migration to headers with rows and ancestors](decisions/format-migration.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
@@ -30,6 +34,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The member as a state machine, and the holes found while designing it](decisions/member-state-machine.md)
 - [A leader that is resumed from a memory snapshot](decisions/memory-snapshots.md)
 - [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)
+- [Owner keys, and the freeze of a stolen node key](decisions/owner-keys.md)
 - [Payment files that pay right or not at all](decisions/payment-files.md)
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)

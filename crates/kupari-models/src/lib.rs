@@ -2,5 +2,11 @@
 
 #![cfg(test)]
 
+mod demands;
+mod handover;
+mod keys;
+mod mutations;
 mod pairs;
 mod safety;
+mod search;
+mod uploads;

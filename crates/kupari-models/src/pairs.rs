@@ -13,6 +13,6 @@ mod log;
 mod properties;
 mod replication;
 mod rules;
-mod search;
 mod state;
+mod system;
 mod tests;

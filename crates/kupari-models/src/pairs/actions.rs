@@ -2,8 +2,9 @@
 
 use super::chain::{HEADERS, find_signable_header};
 use super::log::{Ballot, Kind};
-use super::rules::{Model, Rule, require};
+use super::rules::{Model, Rule};
 use super::state::{Claim, Output, Phase, Reply, Role, State, Witness};
+use crate::search::require;
 
 /// A step of one of the two nodes, or of its surroundings.
 #[derive(Clone, Copy, Debug, PartialEq)]

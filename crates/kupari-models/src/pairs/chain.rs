@@ -1,8 +1,9 @@
 //! The member's payment chain, and what a leader may write and show.
 
 use super::log::{Kind, Log, Position, Term};
-use super::rules::{Model, Rule, require};
+use super::rules::{Model, Rule};
 use super::state::{Node, Role};
+use crate::search::require;
 
 pub const HEADERS: [Kind; 2] = [Kind::EmptyHeader, Kind::PaymentHeader];
 

@@ -2,8 +2,9 @@
 
 use super::chain::Chain;
 use super::log::{Ballot, Kind, Term};
-use super::rules::{Model, Rule, require};
+use super::rules::{Model, Rule};
 use super::state::{Claim, Node, Phase, Record, Register, Reply, Role, State, Witness};
+use crate::search::require;
 
 impl Model {
     pub fn prepare_claim(

@@ -5,6 +5,7 @@ use super::chain::find_signable_header;
 use super::log::Kind;
 use super::rules::{Model, Rule};
 use super::state::{Reply, Role, State};
+use crate::search::ensure;
 
 /// The progress violations come last, from `ReadyNodeCannotContinue`.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -22,10 +23,6 @@ pub enum Violation {
     /// Both processes run, but neither can continue without the sibling link.
     RaceHasNoWinner,
     PairCannotBecomeReady,
-}
-
-fn ensure(condition: bool, violation: Violation) -> Result<(), Violation> {
-    if condition { Ok(()) } else { Err(violation) }
 }
 
 impl Model {

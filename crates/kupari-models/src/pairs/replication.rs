@@ -1,8 +1,9 @@
 //! What the two nodes do without the register: appends, elections and restarts.
 
 use super::log::{Kind, Log};
-use super::rules::{Model, Rule, require};
+use super::rules::{Model, Rule};
 use super::state::{Node, Output, Process, Role};
+use crate::search::require;
 
 impl Model {
     pub fn deliver_append(

@@ -79,8 +79,3 @@ impl Model {
         condition || !self.has_rule(rule)
     }
 }
-
-/// Returns `None`, which disables an action, unless `condition` holds.
-pub fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
-}

@@ -3,8 +3,9 @@
 use super::log::Kind;
 use super::properties::Violation::{self, *};
 use super::rules::{Model, Rule};
-use super::search::explore_states;
 use super::state::Reply;
+use super::system::PairSystem;
+use crate::search;
 
 const IDLE: &[Kind] = &[];
 const FEED: &[Kind] = &[Kind::Event];
@@ -57,16 +58,9 @@ fn add_committee_change(model: Model) -> Model {
 }
 
 fn assert_outcome(model: Model, is_strict: bool, expected: Option<Violation>) {
-    let outcome = explore_states(&model, |state| {
-        model.check_safety(state, is_strict)?;
-        // A shorter progress violation would hide the expected safety violation.
-        match expected {
-            Some(violation) if violation < ReadyNodeCannotContinue => Ok(()),
-            _ => model.check_progress(state),
-        }
-    });
-    println!("{} states, {:?}: {model:?}", outcome.state_count, outcome.violation);
-    assert_eq!(outcome.violation, expected, "{model:?}: {:?}", outcome.trace);
+    // A shorter progress violation would hide the expected safety violation.
+    let checks_progress = expected.is_none_or(|violation| violation >= ReadyNodeCannotContinue);
+    search::assert_outcome(&PairSystem { model, is_strict, checks_progress }, expected);
 }
 
 fn assert_safe(model: Model) {
