@@ -523,8 +523,7 @@ impl Clients {
                 };
                 let page = self.event_reader.read_page(
                     committed.history,
-                    &step.committee,
-                    committed.state,
+                    || committed.state.compute_feed_totals(),
                     cursor,
                     query,
                 );

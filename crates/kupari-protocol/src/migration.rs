@@ -47,5 +47,5 @@ pub(crate) fn upgrade_state(step: &mut Step) {
 
 /// Returns whether `state` shows that release 0.1.0 founded the network.
 fn is_founded_by_first_release(state: &MemberState) -> bool {
-    state.ledger().lineage != Lineage::default() && feed_correction::may_lack_events(state)
+    state.ledger().lineage != Lineage::default() && state.may_lack_events()
 }

@@ -7,7 +7,6 @@ mod working;
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Payload, StoredLog};
 use kupari_types::encoding::decode;
 use kupari_types::{Committee, MemberId};
@@ -29,7 +28,7 @@ use crate::history::HistoryStore;
 use crate::payments::state::PaymentsState;
 
 /// The state of one member. It changes only by records, so it is the same on all of its nodes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemberState {
     pub(crate) member: MemberId,
     /// The Unix time of the latest record.

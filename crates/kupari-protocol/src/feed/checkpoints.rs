@@ -11,7 +11,6 @@ use std::io;
 
 use crate::history::totals::{FeedTotals, TotalsScan, find_contiguous_checkpoint, iter_summands};
 use crate::history::{FeedCheckpoint, HistoryBody, HistoryPosition, HistoryRecord, catch_damage};
-use crate::migration::feed_correction::may_lack_events;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -69,7 +68,7 @@ impl FeedCheckpointer {
         let latest_offset = self.latest_offset.max(self.scanned_offset);
         if position.offset - latest_offset >= step.tuning.feed_checkpoint_bytes {
             self.latest_offset = position.offset;
-            let totals = FeedTotals::from_state(&step.committee, committed.state);
+            let totals = committed.state.compute_feed_totals();
             let is_contiguous = matches!(self.scan, Scan::Complete);
             checkpoints.push(FeedCheckpoint { position, totals, is_contiguous });
         }
@@ -94,9 +93,12 @@ impl FeedCheckpointer {
                         self.scan = Scan::Forward(latest.position, latest.totals.clone());
                     }
                 }
-                None if may_lack_events(committed.state) => {
-                    let scan =
-                        TotalsScan::new(history, &step.committee, committed.state, beginning)?;
+                None if committed.state.may_lack_events() => {
+                    let scan = TotalsScan::new(
+                        history,
+                        || committed.state.compute_feed_totals(),
+                        beginning,
+                    )?;
                     self.scan = Scan::Base(scan);
                 }
                 None => self.scan = Scan::Forward(beginning, FeedTotals::default()),

@@ -77,4 +77,9 @@ impl MemberState {
     ) -> Option<ReceiptGap> {
         self.feed.gaps.get(&(direction, counterparty)).copied()
     }
+
+    /// Returns whether release 0.1.0 may have founded the network. Only its blocks have the run id 0.
+    pub(crate) fn may_lack_events(&self) -> bool {
+        self.ledger().lineage.get_block_id(1).run_id == 0
+    }
 }

@@ -3,13 +3,12 @@
 use std::collections::VecDeque;
 use std::io;
 
-use kupari_types::{Committee, Transfer};
+use kupari_types::Transfer;
 
 use super::query::iter_own_payments;
 use super::totals::{FeedTotals, TotalsScan, iter_summands};
 use super::{HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
 use crate::api::{Cursor, EVENT_BYTES, Event, EventBody, RequestError};
-use crate::state::MemberState;
 
 /// These bound the time of one [`EventReader::read_page`], during which the leader does nothing else.
 const MAX_ENTRIES_WITHOUT_EVENTS: usize = 2_048;
@@ -48,8 +47,7 @@ impl EventReader {
     pub fn read_page(
         &mut self,
         history: &mut dyn HistoryStore,
-        committee: &Committee,
-        state: &MemberState,
+        get_end_totals: impl FnOnce() -> FeedTotals,
         cursor: Cursor,
         query: &mut PageQuery,
     ) -> io::Result<Result<EventPage, RequestError>> {
@@ -63,7 +61,7 @@ impl EventReader {
             None => {
                 let mut scan = match query.scan.take().filter(|scan| scan.start == start) {
                     Some(scan) => scan,
-                    None => TotalsScan::new(history, committee, state, start)?.into(),
+                    None => TotalsScan::new(history, get_end_totals, start)?.into(),
                 };
                 if scan.count_uncheckpointed_bytes() > MAX_UNCHECKPOINTED_BYTES {
                     let reason = "the totals of the events that an earlier version stored";

@@ -7,15 +7,23 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::MemberId;
 use kupari_types::encoding::{create_decode_error, read_varint, write_varint};
-use kupari_types::{Committee, MemberId};
 
 use super::{HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
-use crate::message::Direction::{self, Incoming, Outgoing};
-use crate::state::MemberState;
+use Direction::{Incoming, Outgoing};
 
 /// The key of the latest checkpoint that [is contiguous](FeedCheckpoint::is_contiguous).
 const CONTIGUOUS_KEY: &[u8] = b"G";
+
+/// Which payments of a pair of members a query is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Direction {
+    /// Payments to the member that asks.
+    Incoming,
+    /// Payments by the member that asks.
+    Outgoing,
+}
 
 /// What one event adds to the total of a counterparty.
 #[derive(Clone, Copy, Debug)]
@@ -30,16 +38,9 @@ pub(crate) struct Summand {
 pub(crate) struct FeedTotals(Vec<u64>);
 
 impl FeedTotals {
-    /// Returns the totals at the end of the history of `state`.
-    pub fn from_state(committee: &Committee, state: &MemberState) -> Self {
-        let incoming = committee.members().map(|payer| (Incoming, payer));
-        let payees = committee.members().chain([committee.ledger_payee()]);
-        let mut totals = Self(vec![0; 2 * (committee.member_count() + 1)]);
-        for (direction, counterparty) in incoming.chain(payees.map(|payee| (Outgoing, payee))) {
-            let amount = state.get_coverage(direction, counterparty).total;
-            totals.add_summand(Summand { direction, counterparty, amount });
-        }
-        totals
+    /// Returns zero totals for `counterparty_count` counterparties.
+    pub fn new(counterparty_count: usize) -> Self {
+        Self(vec![0; 2 * counterparty_count])
     }
 
     /// Returns the total that includes `summand`. It is part of a certified `u64` total.
@@ -146,11 +147,10 @@ pub(crate) struct TotalsScan {
 }
 
 impl TotalsScan {
-    /// Starts a scan to the next checkpoint, or to the end of `history`, whose state is `state`.
+    /// Starts a scan to the next checkpoint, or to the end of `history`, whose totals `get_end_totals` returns.
     pub fn new(
         history: &mut dyn HistoryStore,
-        committee: &Committee,
-        state: &MemberState,
+        get_end_totals: impl FnOnce() -> FeedTotals,
         start: HistoryPosition,
     ) -> io::Result<Self> {
         /// A reader within this distance of the end needs no index lookup.
@@ -164,7 +164,7 @@ impl TotalsScan {
                 return Ok(Self { start, position: start, target: checkpoint.clone() });
             }
         }
-        let totals = FeedTotals::from_state(committee, state);
+        let totals = get_end_totals();
         let target = FeedCheckpoint { position: end, totals, is_contiguous: false };
         Ok(Self { start, position: start, target })
     }

@@ -38,7 +38,7 @@ impl FeedCorrector {
     pub fn advance(&mut self, step: &mut Step, committed: &mut Committed<'_>) -> io::Result<()> {
         if step.state().is_feed_corrected()
             || step.state().ledger().lineage == Lineage::default()
-            || !may_lack_events(step.state())
+            || !step.state().may_lack_events()
             || !step.poll_deadline(self.next_page_ms)
         {
             return Ok(());
@@ -81,11 +81,6 @@ impl FeedCorrector {
         };
         outgoing_totals.chain(account_totals).filter_map(find_correction).collect()
     }
-}
-
-/// Returns whether release 0.1.0 may have founded the network. Only its blocks have the run id 0.
-pub(crate) fn may_lack_events(state: &MemberState) -> bool {
-    state.ledger().lineage.get_block_id(1).run_id == 0
 }
 
 /// Returns the sum that `event` changes, and by how much.

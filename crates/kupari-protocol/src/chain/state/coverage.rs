@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::MissingRange;
+use crate::history::totals::{FeedTotals, Summand};
+use crate::message::Direction;
 use crate::state::MemberState;
 use kupari_types::MemberId;
 
@@ -61,15 +63,6 @@ impl Coverage {
     }
 }
 
-/// Which payments of a pair of members a query is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Direction {
-    /// Payments to the member that asks.
-    Incoming,
-    /// Payments by the member that asks.
-    Outgoing,
-}
-
 /// Sequence numbers among which a member lacks the receipts of some payments with a counterparty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiptGap {
@@ -112,5 +105,19 @@ impl MemberState {
         let [payer, payee] = self.get_pair(direction, counterparty);
         let certified_total = self.chain.cut.get_totals(payer).get(payee);
         certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
+    }
+
+    /// Returns the totals at the end of the history.
+    pub(crate) fn compute_feed_totals(&self) -> FeedTotals {
+        let mut totals = FeedTotals::new(self.chain.outgoing.len());
+        for (direction, coverages) in [
+            (Direction::Incoming, &self.chain.incoming),
+            (Direction::Outgoing, &self.chain.outgoing),
+        ] {
+            for (counterparty, coverage) in (0..).map(MemberId).zip(coverages) {
+                totals.add_summand(Summand { direction, counterparty, amount: coverage.total });
+            }
+        }
+        totals
     }
 }

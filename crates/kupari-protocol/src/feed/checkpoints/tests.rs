@@ -115,15 +115,14 @@ impl Fixture {
 
     /// Checks the total of each event from `first_index` on, and the reads of a page that starts there.
     fn check_pages(&mut self, first_index: usize, max_read_count: usize) {
-        let (committee, state) = (&self.step.committee, self.step.state());
+        let state = self.step.state();
         for &(position, expected) in &self.expected_totals[first_index..] {
             self.history.read_count = 0;
             let (cursor, query) =
                 (Cursor { position, ..Cursor::default() }, &mut PageQuery::new(1));
             let page = EventReader::default().read_page(
                 &mut self.history,
-                committee,
-                state,
+                || state.compute_feed_totals(),
                 cursor,
                 query,
             );
