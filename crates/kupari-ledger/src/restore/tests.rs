@@ -110,7 +110,7 @@ fn failed_read_stops_a_restore_and_its_repeat_loses_nothing() {
         let later_view = directory.execute_credits(1_024..1_025);
         replace_checked_file(&get_path("lost-block"), &encode(&*later_view)).unwrap();
         if is_state_damaged {
-            replace_checked_file(&get_path("state"), b"invalid encoding").unwrap();
+            std::fs::write(get_path("state"), "damaged").unwrap();
         }
         // A read of a link to itself fails with ELOOP, but a rename can replace it.
         std::fs::rename(get_path(name), get_path("original")).unwrap();
