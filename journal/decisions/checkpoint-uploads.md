@@ -74,6 +74,10 @@ The model checks solvency, that payouts never exceed deposits, that everything s
 | The same, with an independent payer | 106,347 |
 | A Byzantine sender, one closing payer, each of the first two workloads | 262,924 and 39,221 |
 | Two nodes, one closing payer | 115,191 |
+| On request: a Byzantine sender and two closing payers, both workloads | 3,822,622 and 1,815,547 |
+| On request: three closing payers, both workloads | 12,499,824 and 5,043,550 |
+| On request: two nodes and a Byzantine sender | 6,579,932 |
+| Two nodes, a Byzantine sender and three closing payers | Stopped after 170 s without a result, and removed |
 
 It has three payers, five payments, and one Byzantine sender for all. Every seal closes its account. It has no forks, later deposits, later generations or retiring epochs, and only one hop of deltas.
 A node builds and completes an upload in one step, with a current view. If a deadline becomes due during that transfer, a replacement can still lose a head, but only of a payer that spends an omitted payment.

@@ -56,6 +56,10 @@ The model checks that no conflicting headers are saved, that each payee can sett
 | The only member is replaced and unbonded, with a seal | 37,784 |
 | One member, two handovers and a rollback | 5,190 |
 | Four members, after a fixed prefix in which a reporter or a signer is rolled back | 382,039 and 560,297 |
+| On request: the same without a prefix | 15,311,627 |
+| On request: one of four is replaced with a rollback, or all are replaced | 17,452,119 and 7,147,279 |
+| On request: one of four leaves and is unbonded, one of six leaves, or a fifth joins | 3,318,411, 841,769 and 6,471,227 |
+| On request: one member grows to two and shrinks again, or grows to four | 1,039,538 and 863,224 |
 
 It has one payer, two indexes, two handovers, one rollback and committees of one to six, never all at once. It has no funds, skips, later generations or uploads, and assumes that stale views are detected.
 Three of the prototype's configurations, of 15 to 29 million states, were not ported. Votes, admission and dissolution are not modelled.

@@ -56,6 +56,7 @@ Indexes are relative to the accepted head, so a payer pays without bound, and an
 | A Byzantine payer, without and with outages of all honest members | 31,721 and 90,521 |
 | An insolvent payer, with outages | 39,619 |
 | No quorum | 6,309 |
+| On request: three unaccepted headers and outages, for each kind of payer | 317,120, 2,162,887 and 551,721 |
 
 It has one payer and generation, two honest members that a quorum needs, two unaccepted headers, and timeouts of three blocks. It has no forks or abstention, and an upload is a bounded delay.
 The rule about later generations is one action, so its mutation shows little.

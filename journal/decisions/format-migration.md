@@ -45,5 +45,6 @@ The search found no double spend and no lost payment in the draft. It confirmed 
 | A Byzantine payer, four members, a seal and a rollback | 1,678 |
 | A Byzantine payer, two handovers and an unbonded key | 37,815 |
 | Mixed formats, and a new account | 2,327 and 866 |
+| On request: four members and a handover, with a Byzantine or an honest payer | 618,746 and 260,978 |
 
 A format is one bit of a header, so encodings, digests, deltas, receipts and the headers of 0.1.0 are not modelled. All members migrate in one step.

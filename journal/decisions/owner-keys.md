@@ -36,8 +36,10 @@ must not let a double spender escape, and must not let an old key harm the accou
 - Nodes that get the new key and keep their log also keep the old key, and sign with it the epochs whose committees list it.
 - **A node that sees its key frozen, and lacks the replacement, signs nothing more.** That takes effect before it uses that view for anything else.
 - **Nodes that start with the new key and without the member's current log are a rollback.** They [abstain](../../docs/recovery.md#abstention) from a height at or above the freeze, and report nothing meanwhile.
-  This is safe even while the old nodes run, because those endorse no header that names a block which they have not seen.
-- A pair recovers jointly after a freeze, and its terms order by key version before committee. This rule is not modelled.
+  This is safe even while the old nodes run, because of the next rule.
+- **A member endorses a header only once its own view includes the block that the header names.** Today a certified head that names the block is enough (`is_block_seen` in `safety/endorsement.rs`), and that exception must go.
+  Members then need each other's signed views, so that payments continue if the ledger fails after showing a block to only some of them.
+- A pair recovers jointly after a freeze, and its [terms](witness-handover.md) order by key version before committee. The joint recovery is not modelled.
 
 ## What was wrong with the first draft
 
@@ -46,6 +48,7 @@ must not let a double spender escape, and must not let an old key harm the accou
 | A migrated node key stayed the owner key | The owner freezes key 0. A thief gets key 0, at any later time. | The thief owns the account | `FreezeSeparatesOwnerKey` |
 | The new key voted at once | Members 0 and 1 sign a hidden certificate. Member 0 starts new nodes with a new key. They and member 2 report the payer's seal. | A saved payment is lost. If they endorse a rival instead, two conflicting payments are saved | `NewKeyAbstains` |
 | Only the ledger rejected the old key | The new nodes end their abstention with a fresh head. The old nodes endorse its child, and the new nodes report a seal without it. | A saved payment is lost, with no theft | `FrozenKeyStopsSigning` |
+| A head could replace the view | The same, but the old nodes cannot reach the ledger. They get the fresh head from a peer, and never see the freeze. | The same. Our first correction missed this, until we compared it with the code | `ViewIncludesNamedBlock` |
 | A key was evidence in any generation | The owner freezes key 0, and the thief signs two headers of the next generation. | The old key is evidence against the new key's chain | `EvidenceNeedsKeyOfGeneration` |
 | Owner transactions could be replayed | Freeze 0, replace by 1, replay the freeze. Or freeze 1 and replay its replacement. | The owner cannot pay, or the stolen key returns | `FreezeNamesKeyVersion`, `ReplacementNamesKeyVersion` |
 | Keys were checked on arrival | The thief queues a transaction, the owner freezes, and the ledger executes it. | A frozen key seals the new chain, reports or deposits | `SenderIsCheckedAtExecution` |
@@ -65,13 +68,15 @@ If the committee has no quorum without a member that has lost both its key and i
 ## The models
 
 `cargo test -p kupari-models keys -- --nocapture` prints each search and trace. Add `--ignored` for the larger one. Each of the 17 rules in `keys/rules.rs` has a mutation that fails.
-The two rules for nodes are in `handover/replacement.rs`, which extends the model of handovers.
+The three rules for nodes are in `handover/replacement.rs`, which extends the model of handovers.
 
 | Configuration | States |
 |---|---|
 | Three keys, four generations | 104,408 |
 | Old and new nodes among four members, with a rival header or with a child | 12,439 and 63,989 |
 | Old and new nodes among two members, across a handover | 92,399 |
+| On request: five keys, five generations | 6,368,956 |
+| On request: old and new nodes among four members, across a handover | 1,331,278 |
 
 The account model has no amounts or quorums: a seal has one honest report, and the properties ask what a key could sign. So several mutations fail within two steps, and are a checklist more than a search.
 Votes, uniqueness of keys and the replay of an owner key's replacement are not modelled. The old nodes apply no certificates after the freeze.

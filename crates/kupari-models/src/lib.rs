@@ -10,3 +10,4 @@ mod pairs;
 mod safety;
 mod search;
 mod uploads;
+mod witnesses;

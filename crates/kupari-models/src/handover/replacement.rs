@@ -3,7 +3,7 @@
 //! Both vote as member 0. The rules are in `journal/decisions/owner-keys.md`.
 
 use super::actions::{Action, Step};
-use super::headers::get_index;
+use super::headers::{PARENTS, get_index};
 use super::rules::{Model, Rule::*};
 use super::state::{Member, State, get_first_live_epoch};
 use crate::search::has_bit;
@@ -42,9 +42,14 @@ impl Model {
         }
     }
 
-    /// A node endorses a header only after it has seen the block that the header names.
+    /// A node endorses a header only once its view includes the block that the header names.
     pub fn sign_with_frozen_key(&self, state: &mut State, header: u8, epoch: u8) -> Option<()> {
-        let has_seen_freeze = has_bit(state.headers_after_freeze, header.into());
+        let is_after_freeze = |header: u8| has_bit(state.headers_after_freeze, header.into());
+        let parent = PARENTS[usize::from(header)];
+        let head_proves_block = !self.rules.contains(ViewIncludesNamedBlock)
+            && is_after_freeze(parent)
+            && self.is_certified(state, parent, state.old_nodes?.view_epoch);
+        let has_seen_freeze = is_after_freeze(header) && !head_proves_block;
         self.rules.require(FrozenKeyStopsSigning, !has_seen_freeze)?;
         let new_nodes = std::mem::replace(&mut state.members[0], state.old_nodes?);
         self.run_step(state, 0, Step::Sign { header, epoch })?;

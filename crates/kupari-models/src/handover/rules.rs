@@ -29,6 +29,7 @@ pub enum Rule {
     // The replacement of a key.
     NewKeyAbstains,
     FrozenKeyStopsSigning,
+    ViewIncludesNamedBlock,
     // The migration of the header format.
     MigrationKeepsLocks,
     MigrationKeepsAbstention,

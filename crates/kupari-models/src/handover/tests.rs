@@ -155,6 +155,7 @@ fn old_and_new_nodes_of_one_member_do_not_vote_twice() {
         &[
             (NewKeyAbstains, SavedHeaderCannotSettle),
             (FrozenKeyStopsSigning, SavedHeaderCannotSettle),
+            (ViewIncludesNamedBlock, SavedHeaderCannotSettle),
         ],
     );
 }
