@@ -42,16 +42,19 @@ impl TestMachines {
         Producer::new(committee, keys, &serde_json::from_value(config).unwrap()).await.unwrap()
     }
 
+    /// Starts no process, which would inherit the directory locks of concurrent tests until its exec.
     fn copy_disk(&self, source: &str, destination: &str) {
-        let mut command = std::process::Command::new("cp");
-        assert!(
-            command
-                .args(["-R", source, destination])
-                .current_dir(&self.directory)
-                .status()
-                .unwrap()
-                .success()
-        );
+        let [source_path, destination_path] =
+            [source, destination].map(|name| self.directory.path().join(name));
+        if source_path.is_file() {
+            std::fs::copy(source_path, destination_path).unwrap();
+            return;
+        }
+        std::fs::create_dir(destination_path).unwrap();
+        for entry in std::fs::read_dir(source_path).unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            self.copy_disk(&format!("{source}/{name}"), &format!("{destination}/{name}"));
+        }
     }
 
     /// Returns a copy of the memory and disk of `original`, which runs on the machine `ledger`.

@@ -174,7 +174,7 @@ async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback()
         let rows = ids.iter().map(|id| format!("{id},member-1,1,2999-01-01T00:00Z\n"));
         fs::write(&path, format!("id,payee,amount,process_after\n{}", String::from_iter(rows)))
             .unwrap();
-        let arguments = format!("pay --yes {options}--file {}", path.display());
+        let arguments = format!("pay --yes --stable-ids {options}--file {}", path.display());
         cluster.run_as_member(MEMBER, &arguments).await
     };
     expect_success(run_rows(&["kept", "held"], "").await);
