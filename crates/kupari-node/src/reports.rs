@@ -32,7 +32,9 @@ pub use self::export::{can_export, export_statement};
 pub use self::fingerprint::{Fingerprint, FingerprintMap, PaymentSelector};
 pub use self::index::IndexView;
 use self::index::{SEGMENT_BYTES, SearchIndex};
-pub use self::invoice_list::{INVOICE_LIST_KEY, encode_invoice_list, list_invoices};
+pub use self::invoice_list::{
+    INVOICE_LABELS, INVOICE_LIST_KEY, encode_invoice_list, list_invoices,
+};
 pub use self::row::Row;
 pub use self::search::{Filter, Progress, Search, SearchCursor};
 pub use self::statement::{Period, summarize_statement};

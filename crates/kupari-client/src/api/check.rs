@@ -30,7 +30,8 @@ pub enum DuplicateCriterion {
     Shipment,
     /// The new id is the other's id, invoice or reference, but for case, punctuation and leading zeros.
     Id,
-    /// Neither has an invoice, reference or shipment, only their ids differ, and the other is recent.
+    /// The other is recent, and its id may have been rewritten: nothing else identifies them, or their
+    /// ids are numbers or dates in two formats.
     Content,
     /// As `content`, but the other payment was cancelled.
     Cancelled,

@@ -21,12 +21,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Fingerprint;
 use super::fingerprint::FingerprintMap;
-use super::invoice_list::{list_invoices, mask_digits};
+use super::invoice_list::{find_labelled_invoice, list_invoices, mask_digits, split_invoice_field};
 
 /// How long a finished payment counts if nothing but its id identifies it: a month, and some days.
 const CONTENT_WINDOW_MS: u64 = 35 * 24 * 60 * 60 * 1_000;
 /// The letters of a series that are compared, so that `INV-1` equals `Invoice-1`.
 const SERIES_CHAR_COUNT: usize = 3;
+/// A reference with fewer digits equals an invoice too often by chance.
+const MIN_REFERENCE_DIGIT_COUNT: usize = 4;
+/// The first of these in an id without letters is that id's format.
+const ID_SEPARATORS: [u8; 3] = *b"-./";
 
 /// What the rule reads of a payment.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +76,7 @@ enum Optional<'a> {
 /// The input of a fingerprint's hash. Any change needs a new version of the search index.
 #[derive(BorshSerialize)]
 enum Property<'a> {
-    /// The only property that does not include the amount.
+    /// Does not include the amount.
     Invoice(&'a str),
     Label(Source, &'a str),
     Number {
@@ -104,6 +108,13 @@ enum Property<'a> {
     FileInvoice {
         text: &'a str,
         has_unique_format: bool,
+    },
+    /// A [`Source::BareReference`] that may be an invoice number. Does not include the amount.
+    CreditorReference(&'a str),
+    IdFormat {
+        separator: Option<u8>,
+        identifiers: Optional<'a>,
+        is_cancelled: bool,
     },
 }
 
@@ -216,10 +227,11 @@ impl<'a> Collector<'a> {
     }
 
     fn add_all(&mut self) {
-        let [reference, _, invoice, shipment, leg] = self.payment.texts;
+        let [reference, memo, invoice, shipment, leg] = self.payment.texts;
         let [shipment, leg] = [shipment, leg].map(simplify_text);
         if !invoice.is_empty() {
             self.add_invoice(invoice);
+            split_invoice_field(invoice).into_iter().for_each(|part| self.add_invoice(part));
             self.add_label(Source::Invoice, invoice);
         } else if !reference.is_empty() {
             let is_bare =
@@ -228,6 +240,15 @@ impl<'a> Collector<'a> {
                 if is_bare { Source::BareReference } else { Source::Reference },
                 reference,
             );
+            if is_bare && reference.matches(char::is_numeric).count() >= MIN_REFERENCE_DIGIT_COUNT {
+                self.add_creditor_reference(reference);
+            }
+        }
+        if self.scope == Scope::History
+            && invoice.is_empty()
+            && let Some(number) = [reference, memo].into_iter().find_map(find_labelled_invoice)
+        {
+            self.add_label(Source::Invoice, &number);
         }
         if self.scope == Scope::History || invoice.is_empty() && reference.is_empty() {
             self.add_label(Source::Id, self.payment.id);
@@ -249,8 +270,25 @@ impl<'a> Collector<'a> {
     }
 
     fn add_invoice(&mut self, invoice: &str) {
-        for (text, mask) in iter_forms(invoice) {
-            let hash = xxh3_64(&encode(&(self.payment.payee, Property::Invoice(&text))));
+        self.add_for_any_amount(invoice, |text| Property::Invoice(text));
+        if self.side == Side::Probe {
+            self.add_for_any_amount(invoice, |text| Property::CreditorReference(text));
+        }
+    }
+
+    /// Matches an invoice, but no other reference: a customer's standing reference is on every payment.
+    fn add_creditor_reference(&mut self, reference: &str) {
+        match self.side {
+            Side::Record => {
+                self.add_for_any_amount(reference, |text| Property::CreditorReference(text))
+            }
+            Side::Probe => self.add_for_any_amount(reference, |text| Property::Invoice(text)),
+        }
+    }
+
+    fn add_for_any_amount(&mut self, identifier: &str, create_property: fn(&str) -> Property<'_>) {
+        for (text, mask) in iter_forms(identifier) {
+            let hash = xxh3_64(&encode(&(self.payment.payee, create_property(&text))));
             let fingerprint = Fingerprint { hash, mask };
             self.probes.push(Probe { criterion: Criterion::Invoice, fingerprint });
         }
@@ -323,8 +361,30 @@ impl<'a> Collector<'a> {
         }
     }
 
-    /// Applies to a payment that only its id identifies, because a spreadsheet may have rewritten that id.
+    /// Matches an id without letters that has another format, whatever the digits and the memos are.
+    fn add_id_format(&mut self, criterion: Criterion) {
+        let PaymentFields { id, texts: [reference, _, invoice, shipment, leg], .. } = *self.payment;
+        if id.contains(char::is_alphabetic) {
+            return;
+        }
+        let own_separator = id.bytes().find(|byte| ID_SEPARATORS.contains(byte));
+        let identifiers = separate_numbers(&[reference, invoice, shipment, leg].join(" "));
+        let is_cancelled = criterion == Criterion::Cancelled;
+        for separator in ID_SEPARATORS.map(Some).into_iter().chain([None]) {
+            if (separator == own_separator) == (self.side == Side::Record) {
+                for identifiers in self.list_values(identifiers.trim()) {
+                    self.add_property(
+                        criterion,
+                        &Property::IdFormat { separator, identifiers, is_cancelled },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Applies to a payment that only its id distinguishes, because a spreadsheet may have rewritten that id.
     fn add_content(&mut self, criterion: Criterion) {
+        self.add_id_format(criterion);
         if let ["", memo, "", "", leg] = self.payment.texts {
             let [memo, leg] = &[memo, leg].map(separate_numbers);
             let is_cancelled = criterion == Criterion::Cancelled;

@@ -12,6 +12,9 @@ use kupari_types::{REMITTANCE_TEXTS, Remittance};
 const INVOICE_INDEX: usize = 2;
 /// The metadata key whose value is the result of [`encode_invoice_list`].
 pub const INVOICE_LIST_KEY: &str = "listed_invoices";
+/// The words that introduce an invoice number.
+pub const INVOICE_LABELS: [&str; 9] =
+    ["invoice", "inv", "rechnung", "facture", "factura", "fattura", "factuur", "faktura", "lasku"];
 /// The length of an invoice number such as `RE 2027 / 001` in a memo.
 const MAX_INVOICE_WORD_COUNT: usize = 4;
 /// The length of a number such as that in `100 pallets`.
@@ -22,6 +25,35 @@ const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
 pub fn list_invoices(remittance: &Remittance, metadata: &BTreeMap<String, String>) -> Vec<String> {
     let recorded = metadata.get(INVOICE_LIST_KEY).and_then(|text| decode_invoice_list(text));
     list_memo_invoices(remittance).into_iter().chain(recorded.unwrap_or_default()).collect()
+}
+
+/// Returns the numbers that the field `invoice` has besides its whole text: those of a list such as
+/// `A-7, A-8`, or the integer that an export has written as `4711.0`.
+pub(super) fn split_invoice_field(invoice: &str) -> Vec<&str> {
+    let parts = Vec::from_iter(invoice.split([',', ';', '+', '&']).map(str::trim));
+    let has_one_format = || {
+        let format = parts[0].replace(is_digit, "");
+        parts.iter().all(|part| part.contains(is_digit) && part.replace(is_digit, "") == format)
+    };
+    // `1,001` is one number.
+    let is_grouped_number = !invoice.contains(' ') && parts.iter().all(|part| part.len() <= 3);
+    if parts.len() > 1 && !is_grouped_number && has_one_format() {
+        return parts;
+    }
+    Vec::from_iter(invoice.strip_suffix(".0").filter(|integer| integer.parse::<u64>().is_ok()))
+}
+
+/// Returns the number after one of [`INVOICE_LABELS`] at the start of `text`, as in `Inv. 88, reminder`.
+pub(super) fn find_labelled_invoice(text: &str) -> Option<String> {
+    let (label, suffix) = text.split_at(text.find(|character: char| !character.is_alphabetic())?);
+    INVOICE_LABELS.iter().find(|known| known.eq_ignore_ascii_case(label))?;
+    let mut words = suffix.split_whitespace().skip_while(|word| {
+        let word = word.trim_matches(|character: char| !character.is_alphanumeric());
+        ["", "n", "no", "nr", "nro", "number"].contains(&&*word.to_lowercase())
+    });
+    let first_word = words.next().filter(|word| word.contains(is_digit))?;
+    let other_words = words.take_while(|word| !word.contains(char::is_alphabetic));
+    Some(Vec::from_iter([first_word].into_iter().chain(other_words)).join(" "))
 }
 
 /// Returns a JSON object with one key for the `invoices` that differ only in their digits: the first

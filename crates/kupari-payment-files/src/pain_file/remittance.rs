@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use kupari_files::table::normalize_column_name;
-use kupari_node::reports::{INVOICE_LIST_KEY, encode_invoice_list, list_invoices};
+use kupari_node::reports::{INVOICE_LABELS, INVOICE_LIST_KEY, encode_invoice_list, list_invoices};
 use kupari_protocol::api::PaymentOptions;
 use kupari_types::{REMITTANCE_TEXTS, Remittance};
 use roxmltree::Node;
@@ -17,8 +17,6 @@ const INVOICE_CODES: [&str; 4] = ["CINV", "MSIN", "HIRI", "SBIN"];
 const CREDIT_CODES: [&str; 2] = ["CREN", "CNFA"];
 /// The document types of debit notes, which are payable like invoices.
 const DEBIT_CODES: [&str; 2] = ["DEBN", "DNFA"];
-const INVOICE_LABELS: [&str; 9] =
-    ["invoice", "inv", "rechnung", "facture", "factura", "fattura", "factuur", "faktura", "lasku"];
 const BILL_OF_LADING_CODE: &str = "BOLD";
 /// The limit of the reference and of the memo.
 const MAX_TEXT_CHARS: usize = REMITTANCE_TEXTS[1].1;

@@ -130,7 +130,9 @@ fn describe_criterion(criterion: DuplicateCriterion) -> &'static str {
         DuplicateCriterion::Id => {
             "resembles its id, invoice or reference, with the same payee and amount"
         }
-        DuplicateCriterion::Content | DuplicateCriterion::Cancelled => "is the only difference",
+        DuplicateCriterion::Content | DuplicateCriterion::Cancelled => {
+            "may be its id in another form, with the same payee and amount"
+        }
     }
 }
 

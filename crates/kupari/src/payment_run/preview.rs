@@ -1,5 +1,6 @@
 //! What a run would pay, given the member's earlier payments.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::Result;
@@ -7,8 +8,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
-use kupari_node::reports::INVOICE_LIST_KEY;
+use kupari_node::reports::{INVOICE_LIST_KEY, list_invoices};
 use kupari_payment_files::REQUESTED_TIME_KEY;
+use kupari_types::Remittance;
 use serde::Serialize;
 
 use super::Row;
@@ -40,9 +42,11 @@ pub fn restore_submitted_options(
 ) -> bool {
     let mut has_changed = false;
     for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
-        let Some(ListedPayment { private, timestamp, .. }) = check.existing.as_deref() else {
+        let Some(existing @ ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
+        else {
             continue;
         };
+        has_changed |= is_xml && check.error.is_some() && restore_remittance(payment, existing);
         let options =
             (if is_xml { template.priority } else { payment.priority }, template.process_after);
         if (private.priority, private.process_after) == options
@@ -61,6 +65,30 @@ pub fn restore_submitted_options(
         }
     }
     has_changed
+}
+
+/// Version 7 divided a pain.001 transaction's texts differently between the reference and the memo, and
+/// listed fewer of its identifiers. Restores those of `existing`, and returns whether `payment` has changed.
+fn restore_remittance(payment: &mut NewPayment, existing: &ListedPayment) -> bool {
+    fn sort_words(texts: [&str; 2]) -> Vec<&str> {
+        let mut words = Vec::from_iter(texts.into_iter().flat_map(str::split_whitespace));
+        words.sort_unstable();
+        words
+    }
+    let original = payment.clone();
+    let (reference, memo) =
+        (existing.reference.as_deref().unwrap_or_default(), &existing.details.memo);
+    if sort_words([reference, memo]) == sort_words([&payment.reference, &payment.memo]) {
+        (payment.reference, payment.memo) = (reference.to_owned(), memo.clone());
+    }
+    let [submitted, listed] = [&existing.private.metadata, &payment.metadata]
+        .map(|metadata| BTreeSet::from_iter(list_invoices(&Remittance::default(), metadata)));
+    if let Some(list) = existing.private.metadata.get(INVOICE_LIST_KEY)
+        && submitted.is_subset(&listed)
+    {
+        payment.metadata.insert(INVOICE_LIST_KEY.to_owned(), list.clone());
+    }
+    *payment != original
 }
 
 /// The figures that the user confirms.

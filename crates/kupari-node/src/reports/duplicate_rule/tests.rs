@@ -77,6 +77,26 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("memo=Linehaul", "memo=Linehaul", Some(Content), None),
     ("memo=week 1", "memo=week 2", None, None),
     ("", "invoice=7", None, None),
+    ("reference=INV-9;leg=1", "reference=INV-9;leg=pickup", Some(Number), None),
+    ("reference=INV-9;shipment=S1", "reference=INV-9;shipment=SHP-1", Some(Number), None),
+    ("reference=Invoice 77", "reference=Inv. 77", Some(Number), None),
+    ("reference=Invoice 77", "reference=Invoice no. 77, reminder", Some(Number), None),
+    ("reference=Invoice 2027 001", "reference=Invoice 2027 002", None, None),
+    ("reference=Invoice January 2027", "reference=Invoice February 2027", None, None),
+    ("reference=Invoice Jan 2027", "reference=Invoice Feb 2027", None, None),
+    ("memo=Invoice 77", "invoice=77", Some(Number), None),
+    ("invoice=A-7, A-8", "invoice=A-8;amount=5", Some(Invoice), Some(Invoice)),
+    ("invoice=A-7, leg 2", "invoice=A-8, leg 2", None, None),
+    ("invoice=1,001", "invoice=1,002", None, None),
+    ("invoice=4711", "invoice=4711.0", Some(Invoice), Some(Invoice)),
+    ("invoice=RF181234", "reference=RF181234;amount=5", Some(Invoice), Some(Invoice)),
+    ("invoice=12", "reference=12;amount=5", None, None),
+    ("reference=RF181234", "reference=RF181234;amount=5", None, None),
+    ("id=2027-01-02;memo=run 1", "id=02/01/2027;memo=run 2", Some(Content), None),
+    ("id=2027-01-02", "id=46389;invoice=7", Some(Content), None),
+    ("id=2027-01-02;reference=Freight", "id=2.1.2027", Some(Content), None),
+    ("id=2027-01-02;memo=run 1", "id=2027-01-09;memo=run 2", None, None),
+    ("id=2027-01-02;invoice=7", "id=1001;invoice=8", None, None),
     ("", "amount=5", None, None),
 ];
 
@@ -124,6 +144,17 @@ fn rewritten_id_matches_for_35_days_in_any_spelling() {
 }
 
 #[test]
+#[should_panic(expected = "the edited row is not recognized")]
+fn edited_row_matches_under_a_rewritten_id_with_letters() {
+    let (earlier, new) =
+        (parse_fields("12-JAN-2027", "memo=run 1"), parse_fields("12/01/2027", "memo=run 2"));
+    assert!(
+        match_history(earlier, PaymentStatus::Saved, new).is_some(),
+        "the edited row is not recognized"
+    );
+}
+
+#[test]
 fn invoice_matches_an_earlier_memo_or_id_but_no_failed_payment() {
     for (earlier, status, new, expected) in [
         ("memo=987 2013", PaymentStatus::Saved, "invoice=987;amount=5;leg=2", Some(Invoice)),
@@ -131,6 +162,19 @@ fn invoice_matches_an_earlier_memo_or_id_but_no_failed_payment() {
         ("memo=Weeks 27 - 30", PaymentStatus::Saved, "invoice=2730", None),
         ("id=INV-9", PaymentStatus::Saved, "invoice=inv9", Some(Number)),
         ("invoice=7", PaymentStatus::Cancelled, "invoice=7", None),
+        (
+            "id=2027-01-02;reference=Rent",
+            PaymentStatus::Cancelled,
+            "id=2.1.2027;reference=Rent",
+            Some(Cancelled),
+        ),
+        ("id=1001;invoice=7", PaymentStatus::Cancelled, "id=1002;invoice=7", None),
+        (
+            "memo=RF181234 RF191235",
+            PaymentStatus::Saved,
+            "reference=RF191235;amount=5",
+            Some(Invoice),
+        ),
         ("invoice=7", PaymentStatus::Expired, "invoice=7", None),
     ] {
         let probe = match_history(parse_fields("a", earlier), status, parse_fields("b", new));
