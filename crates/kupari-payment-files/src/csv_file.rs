@@ -3,6 +3,7 @@
 mod ambiguity;
 mod columns;
 mod currencies;
+mod date_shapes;
 mod readings;
 mod rows;
 mod titles;
@@ -105,6 +106,7 @@ pub fn read_rows(
         now,
     };
     validator.titles = title_texts;
+    validator.has_stable_ids = profile.has_stable_ids;
     validator.has_date_column = fields.contains_key(&Field::PaymentDate)
         || draft.columns.iter().any(|column| column.rule == Some(Rule::PastDate));
     let layout = Layout::new(&header, records.iter_remaining(), fields.clone(), validator.currency);

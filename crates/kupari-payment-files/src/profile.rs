@@ -138,8 +138,10 @@ pub(crate) fn fold_name(name: &str) -> String {
 /// What the user has declared about a CSV layout. Other columns keep their built-in meaning.
 #[derive(Clone, Debug, Default)]
 pub struct Profile {
+    /// Whether a payment has the same id in every export, as `--stable-ids` declares.
+    pub(crate) has_stable_ids: bool,
     pub(crate) date_format: Option<String>,
-    /// Any number in one of these matches any other.
+    /// Whole titles, or prefixes that end with `*`.
     pub(crate) ignored_titles: Vec<String>,
     /// By the result of [`fold_name`].
     pub(crate) rules: BTreeMap<String, Rule>,
@@ -154,16 +156,17 @@ impl FromStr for Profile {
         struct Document {
             date_format: Option<String>,
             ignored_titles: Vec<String>,
+            stable_ids: bool,
             columns: toml::Table,
         }
-        let Document { date_format, ignored_titles, columns } = toml::from_str(text)?;
+        let Document { date_format, ignored_titles, stable_ids, columns } = toml::from_str(text)?;
         date_format.as_deref().map(convert_date_format).transpose()?;
         let mut rules = BTreeMap::new();
         for (name, value) in &columns {
             let rule = Rule::from_toml(value).with_context(|| format!("column {name:?}"))?;
             ensure!(rules.insert(fold_name(name), rule).is_none(), "column {name:?} occurs twice");
         }
-        Ok(Self { date_format, ignored_titles, rules })
+        Ok(Self { has_stable_ids: stable_ids, date_format, ignored_titles, rules })
     }
 }
 
@@ -214,6 +217,13 @@ impl Question {
 }
 
 impl Profile {
+    pub(crate) fn ignores_title(&self, title: &str) -> bool {
+        let title = fold_name(title);
+        self.ignored_titles.iter().map(|pattern| fold_name(pattern)).any(|pattern| {
+            pattern.strip_suffix('*').map_or(title == pattern, |prefix| title.starts_with(prefix))
+        })
+    }
+
     /// Sets the rule of the column `name`. A column that had the same field is then ignored.
     fn assign_rule(&mut self, name: &str, rule: Rule) {
         for other in self.rules.values_mut() {
@@ -314,7 +324,7 @@ impl ProfileDraft {
         }
         if !self.unclear_titles.is_empty() {
             let titles = [&self.base.ignored_titles[..], &self.unclear_titles].concat();
-            lines.push("# To pay now despite these titles, whatever their numbers:".into());
+            lines.push("# To pay now despite these titles (a final * matches any text):".into());
             lines.push(format!("# ignored_titles = {}", format_array(&titles)));
         }
         lines.push("[columns]".into());
@@ -345,7 +355,8 @@ impl Profile {
             self.date_format.iter().map(|text| format!("date_format = {}", format_string(text)));
         let titles = (!self.ignored_titles.is_empty())
             .then(|| format!("ignored_titles = {}", format_array(&self.ignored_titles)));
-        format.chain(titles).collect()
+        let stable_ids = self.has_stable_ids.then(|| "stable_ids = true".to_owned());
+        format.chain(titles).chain(stable_ids).collect()
     }
 
     fn format_rules(&self) -> Vec<String> {

@@ -50,6 +50,8 @@ pub struct Validator {
     pub titles: Vec<String>,
     /// Whether a CSV column sets `process_after` or [`crate::REQUESTED_TIME_KEY`] from a date.
     pub has_date_column: bool,
+    /// Whether the profile declares `stable_ids`.
+    pub has_stable_ids: bool,
     /// The keys are the names and the account ids, which are unique in lower case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
@@ -77,6 +79,7 @@ impl Validator {
             template,
             titles: Vec::new(),
             has_date_column: false,
+            has_stable_ids: false,
             lines_by_id: HashMap::new(),
         }
     }

@@ -104,6 +104,46 @@ fn only_harmless_column_names_need_no_profile() {
     }
 }
 
+fn read_with_title(title: &str) -> Result<Vec<NewPayment>> {
+    read_with_profile(&format!("{title}\nid;payee;amount\na;member-1;1,00\n"), &Profile::default())
+}
+
+#[test]
+fn only_titles_and_cells_that_may_change_a_payment_stop_a_run() {
+    let table: BTreeMap<String, BTreeMap<String, String>> =
+        toml::from_str(include_str!("cases/titles_and_cells.toml")).unwrap();
+    let mut failures = Vec::new();
+    for (kind, outcomes) in &table {
+        for (outcome, texts) in outcomes {
+            failures.extend(texts.trim().split(['|', '\n']).filter(|text| {
+                let result = match text.split_once('=').filter(|_| kind == "cells") {
+                    Some((name, cell)) => read_with_column(name, cell),
+                    None => read_with_title(text),
+                };
+                match result {
+                    Ok(_) => outcome != "paid",
+                    Err(error) => outcome != "stopped" || !error.is::<ProfileDraft>(),
+                }
+            }));
+        }
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "an instruction in prose is ignored")]
+fn instruction_in_prose_stops_a_run() {
+    let results =
+        [read_with_title("Pay next Friday"), read_with_column("Notes", "Ask the buyer first")];
+    assert!(results.iter().any(Result::is_err), "an instruction in prose is ignored");
+}
+
+#[test]
+fn saved_profile_keeps_stable_ids() {
+    let text = "stable_ids = true\n[columns]\n";
+    assert_eq!(text.parse::<Profile>().unwrap().to_toml(), text);
+}
+
 #[test]
 fn same_id_with_another_date_is_another_request() {
     for name in ["Payment date", "Maksupäivä", "Date"] {
@@ -118,7 +158,7 @@ fn unedited_draft_is_usable_only_if_nothing_suggests_another_payment() {
     for (name, cell, is_paid) in [
         ("Colour", "blue", true),
         ("Colour", "\"a\n[columns]\u{1b}\"", true),
-        ("Status", "Approved", true),
+        ("Status", "Open", true),
         ("Status", "Awaiting review", false),
         ("Status", "Approved\nb;member-1;2,00;Query", false),
         ("Document type", "Invoice\nb;member-1;2,00;Credit note", false),
@@ -150,8 +190,10 @@ fn answers_complete_a_profile_that_reads_the_next_file() {
         draft.find_question().unwrap().apply_answer(answer, &mut profile).unwrap();
     }
     let saved_profile = profile.to_toml().parse().unwrap();
+    assert!(read_with_profile(&text.replace("12.03", "9.4"), &saved_profile).is_err());
     let payment =
-        read_with_profile(&text.replace("12.03", "9.4"), &saved_profile).unwrap().remove(0);
+        read_with_profile(&text.replace("12.03", "8.1"), &saved_profile).unwrap().remove(0);
+    assert_eq!(read_with_profile(text, &saved_profile).unwrap()[0], payment);
     assert_eq!(
         (payment.amount_minor, payment.process_after),
         (400, "2027-01-04T00:00Z".parse().ok())

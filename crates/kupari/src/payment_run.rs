@@ -93,6 +93,7 @@ pub async fn execute_run(
         input::validate_file(&text, create_validator, args.profile.as_deref(), is_interactive)
             .with_context(|| path.display().to_string())?;
     let (is_xml, has_date_column) = (pain_file::is_xml(&text), validator.has_date_column);
+    let has_stable_ids = args.duplicates.stable_ids || validator.has_stable_ids;
     let Validator { mut rows, invoice_rows, errors, warnings, suspect_lines, template, .. } =
         validator;
     print_messages("error", &errors);
@@ -111,7 +112,6 @@ pub async fn execute_run(
         checks = preview::check_rows(client, &rows).await?;
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
-    let has_stable_ids = args.duplicates.stable_ids;
     let mut duplicates =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
     duplicates::add_unidentified_rows(&mut duplicates, &rows, &checks, &suspect_lines);

@@ -5,14 +5,12 @@ use jiff::fmt::strtime::BrokenDownTime;
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
 
 use crate::amount::GROUP_SEPARATORS;
+use crate::profile::Field;
 
 /// Rejects an id that a spreadsheet changes or has changed: a changed id would be paid again.
 pub fn check_id(id: &str) -> Result<()> {
     ensure!(!id.starts_with(FORMULA_PREFIXES), "id {id:?} starts like a spreadsheet formula");
-    ensure!(
-        !(id.to_ascii_uppercase().contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()),
-        "id {id:?} is in scientific notation and has lost digits; format the column as text"
-    );
+    check_notation(Field::Id, id)?;
     ensure!(
         !is_formatted_number(id),
         "id {id:?} looks like a number that a spreadsheet has formatted; format the column as text, or start each id with a letter"
@@ -20,6 +18,16 @@ pub fn check_id(id: &str) -> Result<()> {
     ensure!(
         !is_formatted_date(id) && !is_truncated_time(id),
         "id {id:?} looks like a date that a spreadsheet has formatted; format the column as text, and export the original ids"
+    );
+    Ok(())
+}
+
+/// Rejects a long number that a spreadsheet has rounded, which no duplicate check could recognize.
+pub fn check_notation(field: Field, text: &str) -> Result<()> {
+    ensure!(
+        !(text.to_ascii_uppercase().contains("E+")
+            && text.replace(',', ".").parse::<f64>().is_ok()),
+        "{field} {text:?} is in scientific notation and has lost digits; format the column as text"
     );
     Ok(())
 }

@@ -8,8 +8,9 @@ use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
 
 use super::currencies::{is_currency_name, is_unit_name, is_unmistakable_code};
+use super::titles::is_unclear_note;
 use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
-use crate::amount::parse_amount;
+use crate::amount::{parse_amount, strip_currency};
 use crate::dates::DateParser;
 use crate::profile::{Column, Field, Profile, Rule, find_metadata_key, fold_name};
 use crate::validate::Validator;
@@ -51,9 +52,17 @@ pub fn index_fields(columns: &[Column]) -> Result<FieldIndexes> {
 struct ValueSummary {
     samples: Vec<String>,
     is_note: bool,
+    may_be_schedule: bool,
+    is_unit: bool,
+    is_party: bool,
+    is_condition: bool,
+    is_net_amount: bool,
+    /// Whether a cell may forbid its row's payment, or contradicts one of its fields.
     has_blocking_value: bool,
     has_digit: bool,
     has_non_integer: bool,
+    /// Whether one of `samples` is a number that is no date.
+    has_number: bool,
     has_non_member: bool,
     differs_from_amount: bool,
     /// Whether a cell is unreadable as a date, or may be in the future.
@@ -78,8 +87,7 @@ impl Classifier<'_> {
     ) -> Result<Vec<Column>> {
         let mut columns = self.list_named_columns(header, column_count);
         let fields = index_fields(&columns)?;
-        let summaries =
-            self.summarize_values(&columns, records, fields.get(&Field::Amount).copied());
+        let summaries = self.summarize_values(&columns, records, &fields);
         let is_foreign_layout = Field::REQUIRED.iter().any(|field| !fields.contains_key(field));
         let mut assigned_fields = Vec::from_iter(fields.keys().copied());
         let amount_candidate_count = (columns.iter().zip(&summaries))
@@ -143,25 +151,75 @@ impl Classifier<'_> {
         &self,
         columns: &[Column],
         records: &Records,
-        amount_index: Option<usize>,
+        fields: &FieldIndexes,
     ) -> Vec<ValueSummary> {
-        let mut summaries = Vec::from_iter(columns.iter().map(|column| ValueSummary {
-            is_note: VOCABULARY.note_parts.has_substring_of(&normalize_term(&column.name)),
-            ..ValueSummary::default()
+        let mut summaries = Vec::from_iter(columns.iter().map(|column| {
+            let term = &normalize_term(&column.name);
+            let is_note = VOCABULARY.note_parts.has_substring_of(term);
+            ValueSummary {
+                is_note,
+                may_be_schedule: is_note || VOCABULARY.schedule_parts.has_substring_of(term),
+                is_unit: is_currency_name(&column.name) || is_unit_name(&column.name),
+                is_party: VOCABULARY.is_qualified_name(&VOCABULARY.party_names, term),
+                is_condition: VOCABULARY.condition_names.contains(term),
+                is_net_amount: VOCABULARY.net_amount_names.contains(term),
+                ..ValueSummary::default()
+            }
         }));
+        let tax_index = (columns.iter())
+            .position(|column| VOCABULARY.tax_amount_names.contains(&normalize_term(&column.name)));
         let is_needed = columns.iter().any(|column| column.rule.is_none());
+        let mut min_field_count = columns.len();
         for record in records.iter_remaining().take_while(|_| is_needed) {
-            let amount = amount_index.map(|index| record.get_field(index));
-            let unassigned = columns.iter().zip(&mut summaries).take(record.field_count() + 1);
+            let [amount, payee, currency] = [Field::Amount, Field::Payee, Field::Currency]
+                .map(|field| fields.get(&field).map(|&index| record.get_field(index)));
+            let tax = tax_index.map(|index| record.get_field(index));
+            let unassigned = columns.iter().zip(&mut summaries).take(record.field_count());
+            min_field_count = min_field_count.min(record.field_count());
             for (column, summary) in unassigned.filter(|(column, _)| column.rule.is_none()) {
                 let cell = record.get_field(column.index);
                 summary.differs_from_amount |= Some(cell) != amount;
+                summary.has_blocking_value |= summary.is_party && self.is_third_member(cell, payee)
+                    || summary.is_condition
+                        && !VOCABULARY.approving_values.contains(&normalize_term(cell))
+                    || summary.is_net_amount && !self.is_net_amount(cell, tax, amount)
+                    || !summary.is_unit
+                        && currency.is_none_or(str::is_empty)
+                        && self.is_other_currency(cell);
                 if !cell.is_empty() {
+                    summary.has_blocking_value = summary.has_blocking_value
+                        || summary.is_note && is_unclear_note(cell, self.date_parser, self.now);
                     self.add_value(summary, &cell[..cell.floor_char_boundary(MAX_TERM_BYTES)]);
                 }
             }
         }
+        // A short row has no cell in these columns.
+        for summary in &mut summaries[min_field_count..] {
+            summary.differs_from_amount = true;
+            summary.has_blocking_value |= summary.is_condition || summary.is_net_amount;
+        }
         summaries
+    }
+
+    /// Returns whether `cell` names a member other than the payer and `payee`.
+    fn is_third_member(&self, cell: &str, payee: Option<&str>) -> bool {
+        let payee = payee.and_then(|payee| self.validator.find_member(payee));
+        (self.validator.find_member(cell).zip(payee))
+            .is_some_and(|(member, payee)| member != payee && member != self.validator.payer)
+    }
+
+    /// Returns whether `cell` and `tax` add up to `amount`.
+    fn is_net_amount(&self, cell: &str, tax: Option<&str>, amount: Option<&str>) -> bool {
+        let [net, tax, amount] = [Some(cell), tax, amount]
+            .map(|text| parse_amount(strip_currency(text?, self.validator.currency)).ok());
+        amount.is_some() && net.and_then(|net| net.checked_add(tax.unwrap_or(0))) == amount
+    }
+
+    fn is_other_currency(&self, cell: &str) -> bool {
+        cell.len() == 3
+            && cell.bytes().all(|byte| byte.is_ascii_uppercase())
+            && cell != self.validator.currency.as_str()
+            && VOCABULARY.common_currencies.contains(&cell.to_ascii_lowercase())
     }
 
     fn add_value(&self, summary: &mut ValueSummary, cell: &str) {
@@ -170,11 +228,13 @@ impl Classifier<'_> {
         }
         if summary.samples.len() < MAX_SAMPLE_COUNT {
             summary.samples.push(cell.to_owned());
+            summary.has_number |=
+                is_number(cell) && self.date_parser.list_interpretations(cell).is_empty();
         }
         let terms = list_terms(cell);
         summary.has_blocking_value |= VOCABULARY.blocking_values.contains(&terms.concat())
             || VOCABULARY.starts_with_blocking_phrase(&terms)
-            || summary.is_note
+            || summary.may_be_schedule
                 && self
                     .date_parser
                     .list_interpretations(cell)
@@ -191,8 +251,10 @@ impl Classifier<'_> {
     /// Returns `None` if ignoring the column named `term` may pay a wrong amount, or too early.
     fn propose_rule(&self, term: &str, values: &ValueSummary) -> Option<Rule> {
         let samples = || values.samples.iter();
-        let is_payable =
-            |value: &&String| VOCABULARY.payable_values.contains(&normalize_term(value));
+        let is_payable = |value: &&String| {
+            let term = &normalize_term(value);
+            VOCABULARY.approving_values.contains(term) || VOCABULARY.payable_values.contains(term)
+        };
         let payable_values = Vec::from_iter(samples().filter(is_payable).cloned());
         if !payable_values.is_empty() {
             return Some(Rule::Require(payable_values));
@@ -228,6 +290,13 @@ fn may_be_amount(term: &str) -> bool {
     VOCABULARY.amount_parts.has_substring_of(term) && !VOCABULARY.is_harmless(term)
 }
 
+/// Returns whether a number in the column named `term` may be what is due, as under `Due to vendor`.
+fn may_be_balance(term: &str) -> bool {
+    let suffixes = &VOCABULARY.date_or_amount_suffixes;
+    suffixes.has_suffix_of(term)
+        || suffixes.has_substring_of(term) && !VOCABULARY.time_parts.has_substring_of(term)
+}
+
 /// Returns the rule that the column at `index` has without a profile, unless it sets a field.
 fn find_built_in_rule(header: &Record, index: usize, values: &ValueSummary) -> Option<Rule> {
     let name = header.get_field(index);
@@ -240,6 +309,8 @@ fn find_built_in_rule(header: &Record, index: usize, values: &ValueSummary) -> O
     } else if term.is_empty() {
         let is_row_number = index == 0 && !values.has_non_integer;
         (values.samples.is_empty() || is_row_number).then_some(Rule::Ignore)
+    } else if values.is_condition || values.is_net_amount {
+        Some(Rule::Ignore)
     } else if is_payer_name {
         Some(Rule::Payer)
     } else if is_currency_name(name) {
@@ -256,9 +327,7 @@ fn find_built_in_rule(header: &Record, index: usize, values: &ValueSummary) -> O
             .iter()
             .any(|term| VOCABULARY.address_parts.has_substring_of(term))
             .then_some(Rule::Ignore)
-    } else if VOCABULARY.date_or_amount_suffixes.has_suffix_of(&term)
-        && values.samples.iter().any(|value| is_number(value))
-    {
+    } else if values.has_number && may_be_balance(&term) {
         None
     } else {
         let is_harmless = match VOCABULARY.find_proposed_field(&term) {

@@ -7,7 +7,7 @@ use kupari_client::api::Timestamp;
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::Record;
 
-use super::ambiguity::check_id;
+use super::ambiguity::{check_id, check_notation};
 use super::columns::FieldIndexes;
 use super::currencies::{check_currency_field, check_unit_field, is_currency_name, is_unit_name};
 use super::vocabulary::{VOCABULARY, normalize_term};
@@ -54,6 +54,9 @@ impl RowReader<'_> {
     pub fn read_row(&self, record: &Record, validator: &mut Validator) {
         let get_cell = |field| self.get_cell(record, field);
         let mut errors = Vec::from_iter(check_id(get_cell(Field::Id)).err());
+        for field in [Field::Reference, Field::Invoice, Field::Shipment] {
+            errors.extend(check_notation(field, get_cell(field)).err());
+        }
         if let Some(error) =
             self.title_error.as_ref().filter(|_| get_cell(Field::Currency).is_empty())
         {

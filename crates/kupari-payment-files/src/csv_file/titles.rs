@@ -4,9 +4,10 @@ use jiff::civil::Date;
 use jiff::{ToSpan, ZonedDateTime};
 use kupari_files::table::Record;
 
-use super::vocabulary::{VOCABULARY, list_terms, normalize_term};
+use super::date_shapes::{has_unread_date, is_range_separator};
+use super::vocabulary::{VOCABULARY, list_terms};
 use crate::dates::{DateParser, ParsedDate};
-use crate::profile::{Field, Profile, fold_name};
+use crate::profile::{Field, Profile};
 use crate::validate::Validator;
 
 /// Bounds the work per title.
@@ -23,7 +24,7 @@ pub fn format_title(title: &Record) -> String {
 }
 
 /// Returns the `titles` that `profile` does not ignore, and that have another member's name, a blocking
-/// phrase, a future date, or the label of a payment date without a readable date.
+/// phrase, a date that may be in the future, or the label of a payment date without a readable date.
 pub fn list_unclear_titles(
     titles: &[String],
     profile: &Profile,
@@ -42,20 +43,26 @@ pub fn list_unclear_titles(
             .flat_map(|word_count| terms.windows(word_count))
             .any(|label| VOCABULARY.find_field(&label.concat()) == Some(Field::PaymentDate));
         members.any(|name| name != validator.payer)
-            || (0..terms.len()).any(|start| VOCABULARY.starts_with_blocking_phrase(&terms[start..]))
+            || VOCABULARY.has_blocking_phrase(&terms)
+            || has_unread_date(title, parser, now.date())
             || has_future_date(&words, parser, now)
             || has_date_label && !titles[index..].iter().take(2).any(has_date)
     };
-    let ignored_patterns =
-        Vec::from_iter(profile.ignored_titles.iter().map(|title| mask_numbers(title)));
     let titles = titles.iter().enumerate().filter(is_unclear).map(|(_, title)| title.clone());
-    titles.filter(|title| !ignored_patterns.contains(&mask_numbers(title))).collect()
+    titles.filter(|title| !profile.ignores_title(title)).collect()
 }
 
-fn mask_numbers(title: &str) -> Vec<char> {
-    let mut characters = Vec::from_iter(fold_name(title).replace(char::is_numeric, "#").chars());
-    characters.dedup_by(|left, right| *left == '#' && *right == '#');
-    characters
+/// Returns whether the free text `note` has a blocking phrase or a future numeric date.
+pub fn is_unclear_note(note: &str, parser: &DateParser, now: &ZonedDateTime) -> bool {
+    let note = &note[..note.floor_char_boundary(MAX_TITLE_BYTES)];
+    let words = split_words(note);
+    // `has_future_date` is too slow to run on every row of a large file.
+    let is_future_date = |word: &&str| {
+        word.matches(['.', '/', '-']).count() >= 2
+            && parse_leading_date(&[word], parser).iter().any(|date| date.time.date() > now.date())
+    };
+    VOCABULARY.has_blocking_phrase(&list_terms(note))
+        || words.iter().any(is_future_date) && has_future_date(&words, parser, now)
 }
 
 /// Splits at spaces and brackets, after a label's colon, and around the dash of `1.1.-31.3.2027`.
@@ -113,9 +120,7 @@ fn has_future_date(words: &[&str], parser: &DateParser, now: &ZonedDateTime) -> 
 /// Returns whether `words` end like `1.1.2027 -` or `1.1. to`.
 fn ends_with_period_start(words: &[&str], parser: &DateParser) -> bool {
     let [earlier @ .., separator] = words else { return false };
-    let is_separator = matches!(*separator, "-" | "–")
-        || VOCABULARY.range_words.contains(&normalize_term(separator));
-    is_separator
+    is_range_separator(separator)
         && (1..=earlier.len().min(MAX_PHRASE_WORD_COUNT)).any(|word_count| {
             let start = earlier[earlier.len() - word_count..].join(" ");
             let with_year = start.ends_with('.').then(|| format!("{start}2000"));

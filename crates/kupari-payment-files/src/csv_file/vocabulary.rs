@@ -63,6 +63,7 @@ pub struct Vocabulary {
     qualifiers: Terms,
     ignored_names: Terms,
     pub date_or_amount_suffixes: Terms,
+    pub time_parts: Terms,
     pub address_parts: Terms,
     pub note_parts: Terms,
     pub condition_parts: Terms,
@@ -74,6 +75,19 @@ pub struct Vocabulary {
     pub sender_names: Terms,
     pub deadline_labels: Terms,
     pub range_words: Terms,
+    pub export_labels: Terms,
+    pub payment_parts: Terms,
+    pub date_fillers: Terms,
+    pub date_prepositions: Terms,
+    counted_words: Terms,
+    blocking_words: Terms,
+    pub schedule_parts: Terms,
+    pub party_names: Terms,
+    pub common_currencies: Terms,
+    pub condition_names: Terms,
+    pub approving_values: Terms,
+    pub net_amount_names: Terms,
+    pub tax_amount_names: Terms,
     fields: BTreeMap<Field, Terms>,
     proposed_fields: BTreeMap<Field, Terms>,
 }
@@ -111,6 +125,23 @@ impl Vocabulary {
             prefixes.push(splits.max());
         }
         prefixes[term.len()] == Some(true) || self.ignored_names.contains(term)
+    }
+
+    /// Returns whether `term` has a meaning in the vocabulary, and so is no month.
+    pub fn is_known_word(&self, term: &str) -> bool {
+        [&self.counted_words, &self.qualifiers, &self.range_words, &self.common_currencies]
+            .iter()
+            .any(|terms| terms.contains(term))
+            || self.payment_parts.has_substring_of(term)
+            || self.is_harmless(term)
+    }
+
+    /// Returns whether `terms` have a blocking word or phrase at any position.
+    pub fn has_blocking_phrase(&self, terms: &[String]) -> bool {
+        (0..terms.len()).any(|start| {
+            self.blocking_words.contains(&terms[start])
+                || self.starts_with_blocking_phrase(&terms[start..])
+        })
     }
 
     /// Returns whether `terms` start with a blocking value of several words, such as `credit note`.

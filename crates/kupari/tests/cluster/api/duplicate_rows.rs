@@ -1,6 +1,7 @@
 //! The duplicate rule in `kupari pay --file` and `/v1/payment-checks`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use kupari_client::api::{DuplicateCriterion, DuplicateQuery, NewPayment};
 
@@ -105,6 +106,85 @@ async fn half_paid_file_resumes_and_its_rows_hide_no_other_payment() {
     expect_success(cluster.run_as_member(0, "cancel --id manual").await);
     assert_duplicate_count(&cluster, &create_rows(0..4_100), "", 0).await;
     assert_eq!(get_spent_amount(&cluster).await, 4_100);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the inserted leg is paid without a stop")]
+async fn leg_inserted_into_a_fully_paid_file_stops_the_run() {
+    let (cluster, paid_row) = (Cluster::start(4).await, "a;member-1;1;INV-7;1\n");
+    assert_duplicate_count(&cluster, paid_row, "", 0).await;
+    let (is_success, _) =
+        pay_file(&cluster, format!("{HEADER}b;member-1;1;INV-7;2\n{paid_row}"), "--yes").await;
+    // A panic would keep the cluster's directory.
+    drop(cluster);
+    assert!(!is_success, "the inserted leg is paid without a stop");
+}
+
+#[tokio::test]
+async fn rewritten_id_stops_a_run_unless_the_profile_declares_stable_ids() {
+    let cluster = Cluster::start(4).await;
+    let profile_path = cluster.directory().join("profile.toml");
+    std::fs::write(&profile_path, "stable_ids = true\n").unwrap();
+    let profile_option = &format!("--profile {}", profile_path.display());
+    assert_duplicate_count(&cluster, "2027-01-14;member-1;1;;;Rent;;2999-01-01T00:00Z\n", "", 0)
+        .await;
+    expect_success(cluster.run_as_member(0, "cancel --id 2027-01-14").await);
+    for (id, options, expected_count) in
+        [("14/01/2027", "", 1), ("a", "", 0), ("b", "", 1), ("b", profile_option, 0)]
+    {
+        assert_duplicate_count(
+            &cluster,
+            &format!("{id};member-1;1;;;Rent\n"),
+            options,
+            expected_count,
+        )
+        .await;
+    }
+    assert_eq!(get_spent_amount(&cluster).await, 200);
+}
+
+#[tokio::test]
+async fn files_that_version_7_half_paid_resume() {
+    let cluster = Cluster::start(4).await;
+    let create_block = |code: &str, number: &str, reference: &str| {
+        format!(
+            "<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>\
+             <CdtrRefInf><Ref>{reference}</Ref></CdtrRefInf></Strd>"
+        )
+    };
+    let create_pain_file = |reference: &str| {
+        let blocks = create_block("CREN", "C1", "RF11") + &create_block("CINV", "I2", reference);
+        format!(
+            "<Document><CstmrCdtTrfInitn><GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><PmtInf><CdtTrfTxInf>\
+             <PmtId><EndToEndId>xml</EndToEndId></PmtId><Amt><InstdAmt Ccy='EUR'>1</InstdAmt></Amt>\
+             <Cdtr><Nm>member-1</Nm></Cdtr><RmtInf>{blocks}</RmtInf></CdtTrfTxInf></PmtInf></CstmrCdtTrfInitn></Document>"
+        )
+    };
+    // Version 7 took the first reference, and did not record a CSV payment date.
+    let [reference, memo, invoice] = ["RF11", "RF22 C1", "I2"].map(str::to_owned);
+    let xml_payment =
+        NewPayment { reference, memo, invoice, ..cluster.create_payment("xml", 1, 100) };
+    cluster
+        .create_node_client(FIRST_NODE)
+        .submit_payment(&xml_payment, Duration::ZERO)
+        .await
+        .unwrap();
+    expect_success(cluster.run_as_member(0, "pay --id csv --payee member-2 --amount 2").await);
+    let create_csv_file = |date| {
+        format!(
+            "id,payee,amount,Payment date\ncsv,member-2,2.00,{date}\nnew,member-3,4.00,2020-01-02\n"
+        )
+    };
+    for (text, is_resumed) in [
+        (create_pain_file("RF22"), true),
+        (create_pain_file("RF33"), false),
+        (create_csv_file("2020-01-02"), true),
+        (create_csv_file("2999-01-02"), false),
+    ] {
+        let (is_success, output) = pay_file(&cluster, text, "--yes").await;
+        assert_eq!(is_success, is_resumed, "{output}");
+    }
+    assert_eq!(get_spent_amount(&cluster).await, 700);
 }
 
 #[tokio::test]

@@ -1,0 +1,177 @@
+//! Finds what has the shape of a date in a text of any language, without reading a month name.
+
+use std::ops::Range;
+
+use jiff::civil::Date;
+
+use super::vocabulary::{VOCABULARY, normalize_term};
+use crate::dates::DateParser;
+
+/// A later four-digit number is not taken for a year.
+const MAX_YEARS_AHEAD: i16 = 10;
+const MIN_YEAR: i16 = 2000;
+const MAX_LABEL_WORD_COUNT: usize = 3;
+
+/// A run of digits or of letters.
+struct Token {
+    range: Range<usize>,
+    term: String,
+}
+
+/// Returns whether `text` has a date that may be after `today`, and that is in a spelling which `parser`
+/// does not read as whole words: `15. März`, `15.3.` or `run-2027-03-15.csv`.
+pub fn has_unread_date(text: &str, parser: &DateParser, today: Date) -> bool {
+    let tokens = &split_tokens(text);
+    let is_about_payment =
+        tokens.iter().any(|token| VOCABULARY.payment_parts.has_substring_of(&token.term));
+    let scanner = Scanner { text, tokens, parser, today, is_about_payment };
+    let (mut index, mut previous_date_end) = (0, None);
+    while index < tokens.len() {
+        let Some((token_count, may_be_later)) = scanner.match_date(index) else {
+            index += 1;
+            continue;
+        };
+        let is_period_end = previous_date_end.is_some_and(|end| {
+            let separator: &str = &text[end..tokens[index].range.start];
+            separator.split_whitespace().next_back().is_some_and(is_range_separator)
+        });
+        if may_be_later && !is_period_end && !scanner.has_harmless_label(index) {
+            return true;
+        }
+        index += token_count;
+        previous_date_end = Some(tokens[index - 1].range.end);
+    }
+    false
+}
+
+/// Returns whether `word` joins the start and the end of a period.
+pub fn is_range_separator(word: &str) -> bool {
+    matches!(word.trim_start_matches('.'), "-" | "–")
+        || VOCABULARY.range_words.contains(&normalize_term(word))
+}
+
+/// Omits the words inside a date, as in `15th of March` and `15 de marzo`.
+fn split_tokens(text: &str) -> Vec<Token> {
+    let classify = |character: char| (character.is_ascii_digit(), character.is_alphabetic());
+    let characters = Vec::from_iter(text.char_indices());
+    let runs = characters.chunk_by(|left, right| classify(left.1) == classify(right.1));
+    let tokens = runs.filter(|run| classify(run[0].1) != (false, false)).map(|run| {
+        let (last_offset, last_character) = run[run.len() - 1];
+        let range = run[0].0..last_offset + last_character.len_utf8();
+        Token { term: normalize_term(&text[range.clone()]), range }
+    });
+    tokens.filter(|token| !VOCABULARY.date_fillers.contains(&token.term)).collect()
+}
+
+struct Scanner<'a> {
+    text: &'a str,
+    tokens: &'a [Token],
+    parser: &'a DateParser,
+    today: Date,
+    is_about_payment: bool,
+}
+
+impl Scanner<'_> {
+    /// Returns the token count of the date that starts at `index`, and whether it may be after today.
+    fn match_date(&self, index: usize) -> Option<(usize, bool)> {
+        let tokens = &self.tokens[index..];
+        if let Some(may_be_later) = tokens.first_chunk().and_then(|date| self.match_full_date(date))
+        {
+            return Some((3, may_be_later));
+        }
+        // In `Acme 8 Jan 2027`, the day belongs to the following word.
+        if tokens[1..].first_chunk().is_some_and(|date| self.match_full_date(date).is_some()) {
+            return None;
+        }
+        let has_preposition = (self.tokens[..index].last())
+            .is_some_and(|token| VOCABULARY.date_prepositions.contains(&token.term));
+        Some((2, self.match_date_without_year(tokens.first_chunk()?, has_preposition)?))
+    }
+
+    /// Returns whether the words before `index` say that a date is a deadline, or that of the export.
+    fn has_harmless_label(&self, index: usize) -> bool {
+        (index.saturating_sub(MAX_LABEL_WORD_COUNT)..index).any(|start| {
+            let label =
+                String::from_iter(self.tokens[start..index].iter().map(|token| &*token.term));
+            VOCABULARY.deadline_labels.contains(&label) || VOCABULARY.export_labels.contains(&label)
+        })
+    }
+
+    fn match_full_date(&self, tokens: &[Token; 3]) -> Option<bool> {
+        let [first, second, third] = tokens;
+        if tokens.iter().all(|token| token.term.parse::<u16>().is_ok()) {
+            return self.parse_is_later(&self.text[first.range.start..third.range.end]);
+        }
+        let orders = [(first, second, third), (second, first, third), (third, second, first)];
+        orders.into_iter().find_map(|(day, month, year)| {
+            let year: i16 = match year.term.len() {
+                2 if self.get_separator(month, year) == "-" => {
+                    MIN_YEAR + year.term.parse::<i16>().ok()?
+                }
+                // `Fuel 2/2027` is a sequence number.
+                4 if !matches!(self.get_separator(day, year), "/" | "-" | ".") => {
+                    year.term.parse().ok()?
+                }
+                _ => return None,
+            };
+            let is_year = (MIN_YEAR..=self.today.year() + MAX_YEARS_AHEAD).contains(&year);
+            self.match_day_and_month(day, month, year).filter(|_| is_year)
+        })
+    }
+
+    fn match_date_without_year(
+        &self,
+        [first, second]: &[Token; 2],
+        has_preposition: bool,
+    ) -> Option<bool> {
+        let (separator, year) = (self.get_separator(first, second), self.today.year());
+        let is_date_expected = self.is_about_payment || has_preposition;
+        if [first, second].iter().all(|token| token.term.parse::<u8>().is_ok()) {
+            let is_date = match separator {
+                "." => {
+                    let suffix = self.text[second.range.end..].strip_prefix('.');
+                    suffix.is_some_and(|suffix| !suffix.starts_with(char::is_numeric))
+                }
+                "/" => is_date_expected && first.term.len() == 2 && second.term.len() == 2,
+                _ => false,
+            };
+            let text = [&*first.term, &second.term, &year.to_string()].join(separator);
+            return self.parse_is_later(&text).filter(|_| is_date);
+        }
+        // Otherwise a number beside a word is more often an address or a count.
+        let is_ordinal = separator == ". " || separator.starts_with(char::is_alphabetic);
+        // As in `10:15` and `12.25`.
+        let continues_number = (self.text[..first.range.start].strip_suffix([':', '.', ',']))
+            .is_some_and(|prefix| prefix.ends_with(char::is_numeric));
+        let is_separate =
+            continues_number || separator == " - " || separator.contains([',', ':', '(']);
+        let is_day_first = (is_date_expected || is_ordinal) && !is_separate;
+        (self.match_day_and_month(first, second, year).filter(|_| is_day_first))
+            .or_else(|| self.match_day_and_month(second, first, year).filter(|_| has_preposition))
+            .or_else(|| self.parse_english_date(second, first, year).filter(|_| is_date_expected))
+    }
+
+    /// Any word may be a month, unless the vocabulary knows it as something else.
+    fn match_day_and_month(&self, day: &Token, month: &Token, year: i16) -> Option<bool> {
+        let is_day = day.term.len() <= 2 && matches!(day.term.parse::<u8>(), Ok(1..=31));
+        let may_be_month = month.range.len() >= 3
+            && month.term.starts_with(char::is_alphabetic)
+            && !VOCABULARY.is_known_word(&month.term);
+        (is_day && may_be_month)
+            .then(|| self.parse_english_date(day, month, year).unwrap_or(year >= self.today.year()))
+    }
+
+    fn parse_english_date(&self, day: &Token, month: &Token, year: i16) -> Option<bool> {
+        self.parse_is_later(&format!("{} {} {year}", day.term, month.term))
+    }
+
+    /// Returns whether every interpretation of `text` is after today, or `None` if it is no date.
+    fn parse_is_later(&self, text: &str) -> Option<bool> {
+        Some(self.parser.list_interpretations(text).first()?.time.date() > self.today)
+    }
+
+    /// Returns an empty text unless `left` precedes `right`.
+    fn get_separator(&self, left: &Token, right: &Token) -> &str {
+        self.text.get(left.range.end..right.range.start).unwrap_or_default()
+    }
+}
