@@ -26,7 +26,7 @@ none pays more, and 16 correct files now need a profile: ten for a month name, a
 
 ## What remains
 
-A title such as `Zahlung am 15. März` is only displayed. Free text in a harmless column is only compared with a short list of values.
+A title is searched only for [the shape of a date](../reviews/payment-files-and-duplicates.md#titles) and a few phrases. Free text in a harmless column is only compared with a short list of values.
 
 `Invoices 998,1000,1250` is the same bytes whether the amount is 1000 or 1250. Refusing it would refuse every file with a text, a whole amount and a number in that order.
 Only two numbers of one length, as in `Invoices 88,89`, are refused. The rest is in the fault model.

@@ -10,6 +10,9 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A whole member is reverted to a snapshot, and endorses a second spend | The member's state is identical to one that it really had, so it cannot tell a revert from a restart. Treating every cold start as a rollback would deadlock the network once n - q + 1 members restart together, because an abstention ends only with a certificate. A quorum of 201 would tolerate two such members beside 99 dishonest ones, but would stop payments when one of three equal sites fails, and gains nothing at n = 3f + 1. It moves the threshold and removes no failure. |
 | A seal omits a saved payment whose endorsers are absent for the closing window | One member must be able to close alone, or a third of the members could freeze every deposit. The ledger cannot tell absent members that hold a certificate from absent members that hold none. |
 | Every endorser loses its disks, or more than f members lose a pair's register | No copy of the fact remains. |
+| A member that loses every disk forgets `listed_invoices` | The list is metadata, which by definition never leaves the member, and it holds only what exceeds the texts that the payee stores. No copy remains. Refusing such a transaction would avoid the loss only by refusing valid files. |
+| An unquoted delimiter in a CSV text changes the amount | `Invoices 998,1000,1250` is also a valid row with the amount 1000. Equal bytes cannot give two results, so a parser can only refuse the valid file too. A control total adds the missing information. |
+| An instruction in a title or a note is ignored | Text that forbids a payment is an open set, and so are company names and harmless notes. Stopping for every unknown text would stop every ordinary export. Dates have a shape, so those are found. |
 | A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
 | A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |
 | Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |

@@ -137,7 +137,13 @@ enum Scope {
 impl PaymentFields<'_> {
     /// Returns what finds the duplicates of this payment outside its file, the most conclusive first.
     pub fn list_probes(&self, criteria: &[Criterion]) -> Vec<Probe> {
-        let mut probes = Collector::collect(self, Side::Probe, Scope::History);
+        let mut collector = Collector::new(self, Side::Probe, Scope::History);
+        match criteria {
+            // A payment run asks this for every row, in a pass of its own.
+            [Criterion::Cancelled] => collector.add_content(Criterion::Cancelled),
+            _ => collector.add_all(),
+        }
+        let mut probes = collector.probes;
         probes.retain(|probe| criteria.contains(&probe.criterion));
         probes.sort_by_key(|probe| probe.criterion);
         probes
@@ -248,7 +254,11 @@ impl<'a> Collector<'a> {
             && invoice.is_empty()
             && let Some(number) = [reference, memo].into_iter().find_map(find_labelled_invoice)
         {
-            self.add_label(Source::Invoice, &number);
+            self.add_numbers(
+                Criterion::Number,
+                Source::Invoice,
+                &list_numbers(Source::Invoice, &number),
+            );
         }
         if self.scope == Scope::History || invoice.is_empty() && reference.is_empty() {
             self.add_label(Source::Id, self.payment.id);
@@ -311,11 +321,16 @@ impl<'a> Collector<'a> {
                     self.add_property(criterion, &Property::Label(source, text))
                 });
             }
-            let Some(criterion) = number_criterion else { continue };
-            for (series, number) in &numbers {
-                for series in self.list_values(series) {
-                    self.add_number(criterion, source, series, number);
-                }
+            if let Some(criterion) = number_criterion {
+                self.add_numbers(criterion, source, &numbers);
+            }
+        }
+    }
+
+    fn add_numbers(&mut self, criterion: Criterion, source: Source, numbers: &[(String, &str)]) {
+        for (series, number) in numbers {
+            for series in self.list_values(series) {
+                self.add_number(criterion, source, series, number);
             }
         }
     }

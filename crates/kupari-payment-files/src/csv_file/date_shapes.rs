@@ -83,9 +83,8 @@ impl Scanner<'_> {
         if tokens[1..].first_chunk().is_some_and(|date| self.match_full_date(date).is_some()) {
             return None;
         }
-        let has_preposition = (self.tokens[..index].last())
-            .is_some_and(|token| VOCABULARY.date_prepositions.contains(&token.term));
-        Some((2, self.match_date_without_year(tokens.first_chunk()?, has_preposition)?))
+        let label = self.tokens[..index].last().map_or("", |token| &token.term);
+        Some((2, self.match_date_without_year(label, tokens.first_chunk()?)?))
     }
 
     /// Returns whether the words before `index` say that a date is a deadline, or that of the export.
@@ -119,36 +118,37 @@ impl Scanner<'_> {
         })
     }
 
-    fn match_date_without_year(
-        &self,
-        [first, second]: &[Token; 2],
-        has_preposition: bool,
-    ) -> Option<bool> {
+    /// `label` is the term before the two tokens.
+    fn match_date_without_year(&self, label: &str, [first, second]: &[Token; 2]) -> Option<bool> {
         let (separator, year) = (self.get_separator(first, second), self.today.year());
-        let is_date_expected = self.is_about_payment || has_preposition;
+        // As in `10:15` and `12.25`.
+        let continues_number = (self.text[..first.range.start].strip_suffix([':', '.', ',']))
+            .is_some_and(|prefix| prefix.ends_with(char::is_numeric));
+        if continues_number
+            || separator == " - "
+            || separator.contains([',', ':', '('])
+            || VOCABULARY.number_labels.contains(label)
+        {
+            return None;
+        }
+        let has_preposition = VOCABULARY.date_prepositions.contains(label);
         if [first, second].iter().all(|token| token.term.parse::<u8>().is_ok()) {
             let is_date = match separator {
-                "." => {
-                    let suffix = self.text[second.range.end..].strip_prefix('.');
-                    suffix.is_some_and(|suffix| !suffix.starts_with(char::is_numeric))
-                }
-                "/" => is_date_expected && first.term.len() == 2 && second.term.len() == 2,
+                "." => (self.text[second.range.end..].strip_prefix('.'))
+                    .map_or(has_preposition, |suffix| !suffix.starts_with(char::is_numeric)),
+                "/" => has_preposition || first.term.len() == 2 && second.term.len() == 2,
                 _ => false,
             };
             let text = [&*first.term, &second.term, &year.to_string()].join(separator);
             return self.parse_is_later(&text).filter(|_| is_date);
         }
-        // Otherwise a number beside a word is more often an address or a count.
+        // Otherwise a number beside an unknown word is more often an address or a count.
         let is_ordinal = separator == ". " || separator.starts_with(char::is_alphabetic);
-        // As in `10:15` and `12.25`.
-        let continues_number = (self.text[..first.range.start].strip_suffix([':', '.', ',']))
-            .is_some_and(|prefix| prefix.ends_with(char::is_numeric));
-        let is_separate =
-            continues_number || separator == " - " || separator.contains([',', ':', '(']);
-        let is_day_first = (is_date_expected || is_ordinal) && !is_separate;
-        (self.match_day_and_month(first, second, year).filter(|_| is_day_first))
+        let is_date_expected = self.is_about_payment || has_preposition || is_ordinal;
+        (self.parse_english_date(first, second, year))
+            .or_else(|| self.parse_english_date(second, first, year))
+            .or_else(|| self.match_day_and_month(first, second, year).filter(|_| is_date_expected))
             .or_else(|| self.match_day_and_month(second, first, year).filter(|_| has_preposition))
-            .or_else(|| self.parse_english_date(second, first, year).filter(|_| is_date_expected))
     }
 
     /// Any word may be a month, unless the vocabulary knows it as something else.

@@ -79,6 +79,7 @@ pub struct Vocabulary {
     pub payment_parts: Terms,
     pub date_fillers: Terms,
     pub date_prepositions: Terms,
+    pub number_labels: Terms,
     counted_words: Terms,
     blocking_words: Terms,
     pub schedule_parts: Terms,
