@@ -26,7 +26,7 @@ node's present log has a later ballot and lacks committed entries of the backup.
 ## Repeated failures
 
 A retry of a backed-up failure now fails in the same way, even if it fits a forgotten sum. The first design trusted every hash. But the cancellation of an unknown id is also hashed while ids are forgotten, when
-that id may have been paid. Such a hash is now followed by a marker, and its retry stays a possible duplicate. Hashes of versions 4 to 7 have no marker, so after a second rollback that retry would be called cancelled, as those versions already did after a reconciliation.
+that id may have been paid. Such a hash is now followed by a marker, and its retry stays a possible duplicate. Hashes of versions 4 to 7 have no marker, so version 8 hashes a cancellation with another code, and treats every older one as marked.
 
 ## Ids that never return
 

@@ -47,6 +47,7 @@ impl<'a> UnbackedFailures<'a> {
         let ids = self.ids.get_or_init(|| log.iter_ids_after(count).collect());
         log.end.count - count > log.ids.len() as u64
             || FAILURES.iter().any(|&failure| ids.contains(&key.compute_failed_id(id, failure)))
+            || ids.contains(&key.compute_legacy_cancellation(id))
     }
 
     pub fn contains_payment(&self, payment: &PaymentView) -> bool {

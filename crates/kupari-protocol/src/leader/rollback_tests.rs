@@ -157,6 +157,33 @@ fn possible_retry_to_a_silent_payee_fails_as_a_possible_duplicate_after_the_reco
 }
 
 #[test]
+fn recovered_cancellation_of_an_id_that_may_be_paid_fails_as_a_possible_duplicate() {
+    let mut step = create_context_with_silent_payee(1);
+    let key = &step.working.failure_key;
+    let cancellation = key.compute_failed_id("id", Failure::Cancelled);
+    let marker = key.find_uncertainty_marker(step.state(), "id").unwrap();
+    for (entries, expected_failure) in [
+        (vec![cancellation], Failure::Cancelled),
+        (vec![cancellation, marker], Failure::PossibleDuplicate),
+        (vec![key.compute_legacy_cancellation("id")], Failure::PossibleDuplicate),
+    ] {
+        step = create_context_with_silent_payee(1);
+        let (mut copy, capacity) = (FailureLog::default(), step.state().get_failure_capacity());
+        entries.iter().for_each(|&entry| copy.push(entry, capacity));
+        step.record(PaymentsRecord::RecoverFailedIds(copy));
+        step.record(PaymentsRecord::ReconcilePayee(MemberId(1)));
+        let failure = step.working.failure_key.find_failure(step.state(), "id");
+        assert_eq!(failure, Some(Failure::Cancelled));
+        decide_failure(&mut step, 0, Failure::Cancelled);
+        let committed = step.state().clone();
+        finish_failures(&mut step, &committed);
+        let log = step.state().get_failure_log(step.member);
+        let expected = step.working.failure_key.compute_failed_id("id", expected_failure);
+        assert_eq!(Vec::from_iter(log.iter_ids_after(entries.len() as u64)), [expected]);
+    }
+}
+
+#[test]
 fn failures_of_a_long_queue_take_several_log_entries() {
     let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
     (0..3_000).for_each(|index| accept_payment(&mut step, &index.to_string()));

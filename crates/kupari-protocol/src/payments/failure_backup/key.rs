@@ -17,6 +17,9 @@ static FAILURES: LazyLock<Vec<Failure>> =
 
 /// The code of an unused id's cancellation while ids are forgotten, so that it may have been paid.
 const UNCERTAIN_CANCELLATION_CODE: u8 = u8::MAX;
+/// The code of a cancellation since version 8. It differs from the encoding of [`Failure::Cancelled`],
+/// which versions 4 to 7 logged without an uncertainty marker even if the id may have been paid.
+const CANCELLATION_CODE: u8 = u8::MAX - 1;
 
 pub(crate) struct FailureKey(pub Digest);
 
@@ -33,13 +36,15 @@ impl FailureKey {
     pub fn find_failure(&self, state: &MemberState, id: &str) -> Option<Failure> {
         let recovered_ids = state.recovered_failed_ids();
         let create_entry = (!recovered_ids.is_empty()).then(|| self.hash_id(id))?;
-        let mut failures = (0..).zip(&*FAILURES);
+        let mut failures =
+            [(CANCELLATION_CODE, &Failure::Cancelled)].into_iter().chain((0..).zip(&*FAILURES));
         Some(*failures.find(|&(code, _)| recovered_ids.contains(&create_entry(code)))?.1)
     }
 
     /// Returns whether `id` ended with `failure` before a rollback, and was certainly unpaid then.
     pub fn is_certain_failure(&self, state: &MemberState, id: &str, failure: Failure) -> bool {
         self.find_failure(state, id) == Some(failure)
+            && state.recovered_failed_ids().contains(&self.compute_failed_id(id, failure))
             && !state.recovered_failed_ids().contains(&self.compute_uncertainty_marker(id))
     }
 
@@ -64,7 +69,15 @@ impl FailureKey {
     }
 
     pub fn compute_failed_id(&self, id: &str, failure: Failure) -> FailedId {
-        self.hash_id(id)(encode(&failure)[0])
+        self.hash_id(id)(match failure {
+            Failure::Cancelled => CANCELLATION_CODE,
+            _ => encode(&failure)[0],
+        })
+    }
+
+    /// Returns the entry that versions 4 to 7 logged for a cancellation of `id`.
+    pub fn compute_legacy_cancellation(&self, id: &str) -> FailedId {
+        self.hash_id(id)(encode(&Failure::Cancelled)[0])
     }
 
     /// `u32::MAX` is the length of no id, so no tag is the hash of one.
