@@ -1,9 +1,11 @@
 # fixed:
+# fixed: --both-copies
 # fixed: --control --self-test
 """Every answer that clients get under overlapping faults keeps the promises of the manual.
 
 Clients pay, withdraw, deposit, cancel and read, while nodes and the ledger are killed, paused and cut off, and nodes lose disks. The ledger
 loses its disk too, one member is restored from a backup, and one closes. `--control` injects no fault.
+With `--both-copies`, the mirror loses its disk as well, and the ledger is restored from the members.
 With `--self-test`, the checker must also detect each corruption of the record in record_corruptions.py.
 """
 
@@ -33,7 +35,7 @@ OPTIONS = [
 PHASE_SECONDS = 4
 
 
-def inject_faults(injector):
+def inject_faults(injector, loses_both_copies):
     """Returns whether the network has recovered."""
     generator, members = injector.generator, injector.cluster.members
     restored_member, closing_member = (generator.randrange(len(members)) for _ in range(2))
@@ -41,7 +43,10 @@ def inject_faults(injector):
     for member, nodes in enumerate(members):
         injector.save_disks(member)
         injector.save_backup(generator.choice(nodes))
-    injector.erase_ledger_disk()
+    if loses_both_copies:
+        injector.restore_ledger()
+    else:
+        injector.erase_ledger_disk()
     injector.inject_random_faults(2 * PHASE_SECONDS)
     if not injector.check_recovery():
         return False
@@ -65,7 +70,7 @@ def record_history(arguments):
         try:
             if arguments.control:
                 time.sleep(4 * PHASE_SECONDS)
-            if arguments.control or inject_faults(Injector(cluster, workload, clock_server)):
+            if arguments.control or inject_faults(Injector(cluster, workload, clock_server), arguments.both_copies):
                 collect_final_state(cluster, workload)
         finally:
             workload.is_stopped = True
@@ -86,6 +91,7 @@ def reproduce_fault():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0, help="selects the requests and faults, but not their timing")
     parser.add_argument("--control", action="store_true")
+    parser.add_argument("--both-copies", action="store_true")
     parser.add_argument("--self-test", action="store_true")
     parser.add_argument("--output-directory", help="keeps the logs and the record")
     arguments = parser.parse_args()

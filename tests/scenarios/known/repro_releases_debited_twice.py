@@ -3,7 +3,7 @@
 """After a restore, two releases of a closed account are debited once, although they return as one event.
 
 The member is backed up and closes. It is then paid 5 while it is down, which the ledger releases too.
-`--control` keeps it running meanwhile. With `--lost-settlements`, the ledger loses its settlement files before the restore.
+`--control` keeps it running meanwhile. With `--lost-settlements`, the ledger and its mirror lose their settlement files before the restore.
 """
 
 from support.feed_totals import credit_events
@@ -37,8 +37,10 @@ def reproduce_bug():
             known_events = read_releases(DEPOSIT + 5)
         node.kill()
         if "--lost-settlements" in sys.argv:
-            for path in pathlib.Path(cluster.ledger.data_directory).glob("settlements/*.settlement"):
-                path.unlink()
+            for server in (cluster.ledger.mirror, cluster.ledger):
+                paths = list(pathlib.Path(server.data_directory).glob("settlements/*.settlement"))
+                for path in require_value(paths, f"{server.name} has settlement files"):
+                    path.unlink()
         restore_node(cluster, node, backup_directory)
         node.start()
         total = sum(credit_events(known_events + read_releases(DEPOSIT + 5)).values())

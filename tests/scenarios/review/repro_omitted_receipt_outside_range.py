@@ -1,7 +1,10 @@
+# fixed:
+# open: --sequences
 """A client credits a dishonest payer's certified total, although a range's sequence numbers omit one of its payments.
 
 The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
 answers its queries with the second receipt alone. With --control, it answers with the first.
+With --sequences, each `payment.missing_range` must also contain the payments whose sum it reports.
 """
 
 import sys
@@ -40,11 +43,18 @@ def reproduce_fault():
         def list_ranges():
             return [event["data"] for event in payee.read_feed() or [] if event["type"] == "payment.missing_range"]
 
-        require_value(wait_until(list_ranges, 150, 1), "the feed reports a range")
+        ranges = require_value(wait_until(list_ranges, 150, 1), "the feed reports a range")
         events = require_value(wait_until(payee.read_feed, 20), "the feed is readable")
         print_log([(event["type"], event["data"]) for event in events])
         if (credited := sum(credit_events(events).values())) != sum(AMOUNTS):
             return f"the client credits {credited}, expected {sum(AMOUNTS)}"
+        for reported in ranges if "--sequences" in sys.argv else []:
+            first, last = int(reported["first_sequence"]), int(reported["last_sequence"])
+            expected = sum(AMOUNTS[first - 1 : last])
+            if int(reported["amount_minor"]) != expected:
+                return (
+                    f"the range from {first} to {last} has the amount {reported['amount_minor']}, expected {expected}"
+                )
 
 
 run_reproduction(reproduce_fault)

@@ -230,6 +230,30 @@ class Injector:
         self.cluster.send_command("listen", (self.cluster.ledger.name, True))
         self.cluster.ledger.start()
 
+    def restore_ledger(self):
+        """Erases both ledger disks once every member has each block that a client has seen, and restores it from the members."""
+        cluster, ledger = self.cluster, self.cluster.ledger
+        with self.workload.deposit_lock, self.workload.ledger_read_lock:
+            height = require_value(
+                wait_until(lambda: ledger.call_api("GET", "/v1/accounts").body.get("height"), 30), "the ledger answers"
+            )
+
+            def has_block(nodes):
+                return nodes[0].call_api("GET", "/v1/balance").body.get("ledger_height", 0) >= height
+
+            require_value(
+                wait_until(lambda: all(map(has_block, cluster.members)), 30), f"every member has block {height}"
+            )
+            ledger.replace_both_copies()
+            self.record["ledger_loss_time"] = time.time()
+        print_log("ledger restore")
+        cluster.send_command("listen", (ledger.name, True))
+        command = [cluster.binary, "ledger", "restore", "--config", ledger.config_file]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=100, check=False)
+        if result.returncode:
+            self.record["violations"].append(("ledger restore fails", result.stderr))
+        ledger.start()
+
     def inject_fault(self, kind, member, duration):
         cluster, generator = self.cluster, self.generator
         nodes = cluster.members[member]

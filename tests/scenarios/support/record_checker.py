@@ -541,8 +541,44 @@ class Checker:
             if missing := expected - {row["id"] for row in search["rows"]}:
                 self.add_violation("search omits a payment", *detail, len(missing), sorted(missing)[:5])
 
+    def is_gap_allowed(self, member, previous_number, summary):
+        """Returns whether the ledger lost every settlement between `previous_number` and `summary`, and `member` had no copy."""
+        loss_time, omitted_numbers = self.record["ledger_loss_time"], range(previous_number + 1, summary["number"])
+        if not omitted_numbers or loss_time is None or parse_time(summary["settled_at"]) < loss_time:
+            return False
+        pages = self.record["pages"] + [
+            {"member": index, "start": self.record["final_time"], "events": feeds[0]}
+            for index, feeds in enumerate(self.record["feeds"])
+        ]
+        reads = [(export, export["body"]["summary"]) for export in self.record["statements"]] + [
+            (page, event["data"]) for page in pages for event in page["events"] if event["type"] == "statement.created"
+        ]
+        for call, other in reads:
+            if other["number"] < summary["number"] and parse_time(other["settled_at"]) > loss_time:
+                return False
+            is_durable_copy = call["member"] == member and not self.has_rollback(member, call["start"])
+            if other["number"] in omitted_numbers and is_durable_copy:
+                return False
+        return True
+
     def check_statements(self):
         summaries, numbers, digests = {}, {}, {}
+        # Maps a member and the number of a settlement that the ledger lost to the statement that covers it.
+        covering_numbers = {}
+
+        def is_same_statement(first, call, second, exports):
+            """Compares two pairs of a member and a statement number, which `call` and `exports` returned."""
+            if first[1] == second[1]:
+                return True
+            if first[0] == second[0] and not all(
+                self.has_rollback(first[0], min(call["start"], export["start"]), max(call["end"], export["end"]))
+                for export in exports
+            ):
+                return False
+            return any(
+                covering_numbers.get((own[0], other[1])) == own[1] for own, other in ((first, second), (second, first))
+            )
+
         for member, feeds in enumerate(self.record["feeds"]):
             closing, account = self.record["opening_deposit"], self.record["final_accounts"]["data"][member]
             previous_number = 0
@@ -556,8 +592,10 @@ class Checker:
                     - figures["withdrawn"]
                     - figures["released"]
                 )
-                if data["number"] != previous_number + 1:
+                if data["number"] != previous_number + 1 and not self.is_gap_allowed(member, previous_number, data):
                     self.add_violation("statement number is skipped or repeated", member, previous_number, data)
+                for number in range(previous_number + 1, data["number"]):
+                    covering_numbers[member, number] = data["number"]
                 if figures["opening"] != closing or closing + change != figures["closing"]:
                     self.add_violation("statements do not chain", member, previous_number, data)
                 previous_number, closing = data["number"], figures["closing"]
@@ -598,18 +636,25 @@ class Checker:
                         member if entry["direction"] == "outgoing" else get_index(entry["counterparty"]),
                         entry["sequence"],
                     )
-                    numbers.setdefault(key, set()).add((number, entry["amount_minor"]))
-                    if len(numbers[key]) > 1:
+                    numbers.setdefault(key, {}).setdefault((member, number, entry["amount_minor"]), []).append(export)
+                    if not all(
+                        is_same_statement((member, number), export, other, exports)
+                        and other[2] == entry["amount_minor"]
+                        for other, exports in numbers[key].items()
+                    ):
                         self.add_violation("payment is in two statements", export["node"], number, entry, *numbers[key])
             if balance != int(body["summary"]["closing_minor"]):
                 self.add_violation("entries do not sum to the closing", export["node"], number)
         for payment_id, observations in self.observations.items():
             for observation in observations:
                 key = (self.record["payments"][payment_id]["member"], observation["view"].get("sequence"))
-                statement = observation["view"].get("statement")
+                statement = (key[0], observation["view"].get("statement"))
                 if (
                     observation["status"] == "settled"
-                    and any(number != statement for number, _ in numbers.get(key, [(None, None)]))
+                    and not all(
+                        is_same_statement(statement, observation, other, exports)
+                        for other, exports in numbers.get(key, {(None, None): []}).items()
+                    )
                     and (key in numbers or not self.has_rollback(key[0], observation["start"]))
                 ):
                     self.add_violation(

@@ -41,6 +41,7 @@ class Workload:
             "violations": [],
             "rollbacks": [],
             "disk_losses": [],
+            "ledger_loss_time": None,
             "closings": {},
             "request_counts": collections.Counter(),
             "fault_counts": collections.Counter(),
@@ -49,6 +50,7 @@ class Workload:
         self.all_ids = [[] for _ in range(member_count)]
         self.unfinished = [{} for _ in range(member_count)]
         # Held while a client talks to the ledger directly.
+        self.deposit_lock, self.ledger_read_lock = threading.Lock(), threading.Lock()
         self.id_counter, self.threads = itertools.count(), []
         for member in range(member_count):
             for target in (
@@ -459,12 +461,14 @@ class Workload:
         return 1
 
     def send_deposit(self, deposit, timeout):
-        is_confirmed = self.cluster.submit_deposit(deposit["member"], deposit["amount"], deposit["id"], timeout)
+        with self.deposit_lock:
+            is_confirmed = self.cluster.submit_deposit(deposit["member"], deposit["amount"], deposit["id"], timeout)
         self.record["request_counts"]["deposit", 200 * is_confirmed] += 1
         deposit["is_confirmed"] |= is_confirmed
 
     def observe_ledger(self, _):
-        response = self.cluster.ledger.call_api("GET", "/v1/accounts", timeout=1)
+        with self.ledger_read_lock:
+            response = self.cluster.ledger.call_api("GET", "/v1/accounts", timeout=1)
         if response.status == 200:
             self.record["accounts"].append(response.body)
         return 0.4
