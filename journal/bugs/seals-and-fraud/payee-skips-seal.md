@@ -8,8 +8,15 @@
 
 **Fix.** A payee with a locked payment takes no header beyond a running seal until it has the block that ends the seal, or that block is 2 s overdue.
 
-**Cost.** Such a payee lags on that payer for at most a block interval and 2 s. One that is offline or cut off from the ledger for longer can still miss the seal, and gets the payment as a sum.
+**Cost.** Such a payee lags on that payer for at most a block interval and 2 s. One that is offline or cut off from the ledger for longer can still miss the seal.
 
-**Test.** `payer_whose_locks_split_pays_again_after_its_payee_restarts`.
+**A payee that misses the seal** reported the payment as a sum. The first guess was that nobody keeps the seal's header, and that the ledger must serve it.
+But the payer keeps it as a forgotten head, and sends it with its answer to a receipt query, so the payee completed the receipt. The importer then did not deliver it,
+because it skipped every receipt of an earlier generation, which a seal may have omitted. It now delivers one that has the ledger's signature, which proves the execution.
 
-**Expected failures.** `payee_that_is_offline_during_a_seal_keeps_the_forgotten_id` shows the offline payee.
+**What remains.** Only the payer keeps the seal's header, so a payee that has merged a later head reports a sum while the payer is down. A payer that loses its disks again has the header only if its recovery merges it.
+One test of a second loss passes, but by reading the code, the ids are lost once the ledger has accepted a later head. The ledger could keep and serve the header, which was not built.
+
+**Tests.** `payer_whose_locks_split_pays_again_after_its_payee_restarts` and `payee_that_is_offline_during_a_seal_keeps_the_forgotten_id`.
+
+**Expected failures.** `payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down` shows the absent payer.

@@ -175,8 +175,11 @@ impl Importer {
             if !std::mem::replace(&mut progress.has_passed_remittances, true) {
                 inboxes.handle_remittances(step, payer, header.index, proof.clone(), 0);
             }
-            // The cut does not show whether an earlier seal has omitted a batch.
-            if header.generation() == get_generation(last_index) {
+            // The cut does not show whether an earlier seal has omitted a batch. The ledger
+            // certifies only a batch that it has executed.
+            if header.generation() == get_generation(last_index)
+                || receipt.certified.certificate.ledger_signature.is_some()
+            {
                 amount += receipt.compute_amount();
                 deliverable.push(receipt.clone());
             }

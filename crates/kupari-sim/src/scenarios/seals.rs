@@ -212,8 +212,11 @@ fn payer_whose_locks_split_pays_again_after_its_payee_restarts() -> Outcome {
     simulation.finish()
 }
 
-/// Has a seal execute a payment whose id only [`PAYEE`] has.
-fn seal_forgotten_payment(is_payee_offline: bool) -> Outcome {
+/// Has a seal execute a payment whose id only [`PAYEE`] has. `inject_fault` runs after the seal.
+fn seal_forgotten_payment(
+    is_payee_offline: bool,
+    inject_fault: fn(&mut Simulation) -> Outcome,
+) -> Outcome {
     let mut simulation = start_members(10)?;
     let [payment, skip] = simulation.forget_payment()?;
     simulation.collect_shares(&payment, &list_members(2..6))?;
@@ -225,6 +228,7 @@ fn seal_forgotten_payment(is_payee_offline: bool) -> Outcome {
     simulation.wait_for_seal(PAYER)?;
     simulation.run_for(10_000)?;
     assert!(simulation.checker.chains.is_certified(payment.header()));
+    inject_fault(&mut simulation)?;
     if is_payee_offline {
         simulation.start_member(PAYEE)?;
     }
@@ -232,19 +236,48 @@ fn seal_forgotten_payment(is_payee_offline: bool) -> Outcome {
     let feed = &simulation.groups[PAYEE.index()].client.feed;
     assert!(feed.get_received_total(PAYER) > 0);
     assert!(feed.has_all_details(), "the payee reports the payment without its id");
-    Ok(())
+    simulation.wait_for("the forgotten id", |simulation| {
+        simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
+    })
 }
 
 #[test]
 fn payee_that_follows_a_seal_keeps_the_forgotten_id() -> Outcome {
-    seal_forgotten_payment(false)
+    seal_forgotten_payment(false, |_| Ok(()))
 }
 
-/// A known issue: the seal's header is the payment's only certificate, and a later head replaces it.
+/// The seal's header is the payment's only certificate, and a later head replaces it in every cut.
+#[test]
+fn payee_that_is_offline_during_a_seal_keeps_the_forgotten_id() -> Outcome {
+    seal_forgotten_payment(true, |_| Ok(()))
+}
+
+#[test]
+fn payee_that_missed_a_seal_gets_its_header_from_the_payer() -> Outcome {
+    seal_forgotten_payment(true, |simulation| {
+        simulation.ledger.is_down = true;
+        Ok(())
+    })
+}
+
+/// A known issue: only the payer keeps the seal's header once a later head has replaced it.
 #[test]
 #[should_panic(expected = "the payee reports the payment without its id")]
-fn payee_that_is_offline_during_a_seal_keeps_the_forgotten_id() {
-    seal_forgotten_payment(true).unwrap();
+fn payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down() {
+    let crash_payer = |simulation: &mut Simulation| {
+        simulation.crash_member(PAYER);
+        // The payee must merge a peer's later head before the seal in the ledger's accepted cut.
+        simulation.ledger.is_down = true;
+        Ok(())
+    };
+    seal_forgotten_payment(true, crash_payer).unwrap();
+}
+
+#[test]
+fn payee_that_missed_a_seal_keeps_the_id_if_its_payer_loses_its_disks_again() -> Outcome {
+    seal_forgotten_payment(true, |simulation| {
+        simulation.restore_member(PAYER, DiskImage::default())
+    })
 }
 
 /// Certifies `skip_count` skips in a row over a forgotten payment, which a seal then executes. The
