@@ -71,6 +71,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 ## Reviews
 
 - [Review of caveats and defaults](reviews/defaults-review.md)
+- [Independent test of the feed's totals, the interval clock and the requeue](reviews/feed-clock-and-replication.md)
 - [The independent check](reviews/independent-check.md)
 - [Review of the code against its libraries](reviews/library-review.md)
 - [Trying the product from its manual](reviews/new-user-trial.md)
