@@ -22,6 +22,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A running total in every event that moves money](decisions/feed-totals.md)
 - [Final blocks, and one restore for the loss of both copies](decisions/final-blocks.md)
 - [The migration to headers with rows and ancestors](decisions/format-migration.md)
+- [Header format 3](decisions/header-format-3.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)

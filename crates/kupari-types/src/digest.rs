@@ -48,6 +48,15 @@ pub enum Domain {
     WitnessRequest = 60,
     /// A member's secret, and the hashes that it keys.
     MemberSecret,
+    Row = 70,
+    DetailSalt = 71,
+    DetailLeaf = 72,
+    DetailNode = 73,
+    FailedIds = 74,
+    TotalsLeaf = 75,
+    TotalsBranch = 76,
+    AncestorNode = 77,
+    AncestorRoot = 78,
 }
 
 /// A SHA-256 output.

@@ -17,6 +17,7 @@ mod cut;
 mod digest;
 pub mod encoding;
 mod fair_share;
+pub mod format3;
 mod genesis;
 mod header;
 pub mod ledger;
