@@ -168,6 +168,10 @@ impl Member {
                         self.ledger.query_height(nonce);
                         continue;
                     }
+                    Effect::QueryLedgerTime { nonce } => {
+                        self.ledger.query_time(nonce);
+                        continue;
+                    }
                     Effect::CheckPage(check) => {
                         core.node.handle(now, Input::PageChecked(check.run()))?;
                         deadline_ms = 0;

@@ -17,8 +17,8 @@ use kupari_types::ledger::api::{
 };
 use kupari_types::ledger::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
-    SettlementList, SignedCut, SignedTransaction, StatusAnswer, Transaction, UpdateAnswer,
-    UpdateQuery,
+    SettlementList, SignedCut, SignedTransaction, StatusAnswer, TimeAnswer, Transaction,
+    UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use reqwest::{RequestBuilder, StatusCode};
@@ -105,6 +105,14 @@ impl LedgerClient {
         let HeightAnswer { height, .. } = self.fetch_statement(request, is_requested).await?;
         self.height.store(height, Ordering::Relaxed);
         Ok(height)
+    }
+
+    /// Returns the verified Unix time in milliseconds that the ledger's system clock showed during this
+    /// call, if `nonce` is random. It needs no credentials.
+    pub async fn get_time_ms(&self, nonce: u64) -> Result<u64, LedgerError> {
+        let request = self.connection.create_get_request("time").query(&[("nonce", nonce)]);
+        let is_requested = |answer: &TimeAnswer| answer.nonce == nonce;
+        Ok(self.fetch_statement(request, is_requested).await?.unix_ms)
     }
 
     /// Returns a verified view that was the latest at some time during this call. `nonce` must be

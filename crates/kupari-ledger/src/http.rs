@@ -31,7 +31,9 @@ use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery};
-use kupari_types::ledger::{BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer};
+use kupari_types::ledger::{
+    BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer, TimeAnswer,
+};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -99,6 +101,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/readyz", get(health::get_readiness))
         .route("/metrics", get(health::get_metrics))
         .route("/v1/height", get(get_height))
+        .route("/v1/time", get(get_time))
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
@@ -133,7 +136,7 @@ impl PollQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct HeightQuery {
+struct NonceQuery {
     nonce: u64,
 }
 
@@ -144,10 +147,18 @@ fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> R
 
 async fn get_height(
     State(server): ServerState,
-    query: Result<Query<HeightQuery>, QueryRejection>,
+    query: Result<Query<NonceQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let (nonce, height) = (query?.nonce, server.confirm_publication().await?.view.height);
     Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
+}
+
+async fn get_time(
+    State(server): ServerState,
+    query: Result<Query<NonceQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let (nonce, unix_ms) = (query?.nonce, crate::clock::Reading::read_system_clock().unix_ms);
+    Ok(create_signed_response(&server.shared, TimeAnswer { nonce, unix_ms }))
 }
 
 async fn get_accounts(State(server): ServerState) -> impl IntoResponse {

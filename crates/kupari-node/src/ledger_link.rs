@@ -12,6 +12,7 @@ use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
 use kupari_types::ledger::{HeightAnswer, ObservedView, SettlementList, Transaction};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -46,6 +47,7 @@ pub struct LedgerLink {
     /// By the kind of transaction and whether it is large, so that none displaces another.
     upload_permits: HashMap<(Discriminant<Transaction>, bool), Arc<Semaphore>>,
     settlement_fetch: Option<AbortOnDropHandle<()>>,
+    time_query: Option<AbortOnDropHandle<()>>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
     /// By nonce.
@@ -78,6 +80,7 @@ impl LedgerLink {
             submissions: JoinSet::new(),
             upload_permits: HashMap::new(),
             settlement_fetch: None,
+            time_query: None,
             submission_count: watch::Sender::default(),
             height_queries: HashMap::new(),
             height_store: height_store.into(),
@@ -118,6 +121,22 @@ impl LedgerLink {
             }
         };
         self.height_queries.insert(nonce, AbortOnDropHandle::new(tokio::spawn(query)));
+    }
+
+    /// Makes one attempt to read the ledger's clock, unless an earlier one is in progress.
+    pub fn query_time(&mut self, nonce: u64) {
+        if self.time_query.as_ref().is_none_or(|task| task.is_finished()) {
+            let (client, inputs) = (self.client.clone(), self.input_sender.clone());
+            self.time_query = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                // `nonce` is predictable, so a proxy could have fetched the answer to it in advance.
+                match client.get_time_ms(rand::random()).await {
+                    Ok(unix_ms) => {
+                        drop(inputs.send(Input::LedgerTime(TimeAnswer { nonce, unix_ms })).await)
+                    }
+                    Err(error) => debug!(%error, "cannot query the ledger's time"),
+                }
+            })));
+        }
     }
 
     /// Makes one attempt to fetch the settlements of `query`, unless an earlier one is in progress.

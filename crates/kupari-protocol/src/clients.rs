@@ -577,6 +577,9 @@ impl Clients {
         failure_backup: &mut FailureBackup,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
+        if !step.state().is_clock_synchronized() {
+            submit::record_clock_status(step);
+        }
         for (call, error) in self.lookups.advance(step, committed.history)? {
             if let Some(error) = error {
                 self.payment_count -= call.get_payment_count();

@@ -16,11 +16,12 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
+use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{CutEntry, Digest, MemberId, Time};
 
 use crate::aggregation::Aggregation;
-use crate::api::Request;
+use crate::api::{PaymentRequest, Request};
 use crate::catch_up::CatchUp;
 use crate::catch_up::recovery::report_due_rollback;
 use crate::chain::Chain;
@@ -114,6 +115,11 @@ impl Leader {
         self.aggregation.relay.find_served(digest)
     }
 
+    pub fn iter_batched_payments(&self) -> impl Iterator<Item = &PaymentRequest> {
+        let pending = self.step.state().outbox().pending().into_iter();
+        pending.flat_map(|batch| &batch.payments).map(|(_, payment)| &payment.request)
+    }
+
     pub fn set_session_tag(&mut self, session_tag: SessionTag) {
         self.payer.session_tag = session_tag;
     }
@@ -152,7 +158,7 @@ impl Leader {
 
     pub fn handle_ledger_update(&mut self, update: &LedgerUpdate, clock: &LedgerClock) {
         self.aggregation.ranking.set_clock(clock.clone());
-        self.step.clock.set_ledger_clock(clock.clone());
+        self.step.effects.extend(self.step.clock.handle_ledger_block(self.step.now));
         let change = observe_update(&mut self.step, &mut self.chain, update);
         self.handle_cut_change(change);
     }
@@ -173,6 +179,11 @@ impl Leader {
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
         self.catch_up.abstainer.handle_height(answer);
         self.payments.batch_builder.funds_check.handle_height(answer);
+    }
+
+    pub fn handle_ledger_time(&mut self, TimeAnswer { nonce, unix_ms }: TimeAnswer) {
+        let (now, ledger) = (self.step.now, self.step.committee.ledger_payee());
+        self.step.clock.handle_answer(now, ledger, nonce, unix_ms);
     }
 
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.
@@ -215,6 +226,7 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         self.step.deadline_ms = u64::MAX;
+        self.step.advance_clock();
         finish_failures(&mut self.step, committed.state);
         self.release_actions(replica, committed)?;
         self.clients.advance(&mut self.step, &mut self.payments.failure_backup, committed)?;
@@ -276,7 +288,6 @@ impl Leader {
         );
         self.catch_up.auditor.advance(step, &self.aggregation.pacemaker, committed)?;
         self.catch_up.head_gossip.advance(step);
-        step.effects.extend(step.clock.poll_broadcast(step.now).map(Effect::Broadcast));
         step.gate.flush(step.now.monotonic_ms, replica);
         Ok(())
     }

@@ -24,7 +24,7 @@ use ledger::LedgerHealth;
 use transfer::Transfer;
 
 use crate::Tuning;
-use crate::api::{Request, RequestError};
+use crate::api::{PaymentRequest, Request, RequestError};
 use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
@@ -276,6 +276,11 @@ impl<H: HistoryStore> Node<H> {
             },
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
             Input::LedgerHeight(answer) => self.handle_ledger_height(&answer),
+            Input::LedgerTime(answer) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_ledger_time(answer);
+                }
+            }
             Input::StoredLedgerHeight { height, age_ms } => {
                 self.handle_stored_height(height, age_ms)
             }
@@ -363,6 +368,11 @@ impl<H: HistoryStore> Node<H> {
     /// Returns a bundle that the node has recently announced or relayed.
     pub fn find_relayed_bundle(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
         self.leader.as_ref()?.find_relayed_bundle(digest)
+    }
+
+    /// Iterates over the payments in this leader's pending batch, from the step that has built it.
+    pub fn iter_batched_payments(&self) -> impl Iterator<Item = &PaymentRequest> {
+        self.leader.iter().flat_map(Leader::iter_batched_payments)
     }
 
     /// Returns the node's own view of itself.

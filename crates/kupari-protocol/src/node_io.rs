@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_replication::Write;
 use kupari_types::MemberId;
+use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
 
@@ -44,6 +45,8 @@ pub enum Input {
     LedgerHeight(HeightAnswer),
     /// The answer to such a query of an earlier process, which started it at most `age_ms` ago.
     StoredLedgerHeight { height: u64, age_ms: u64 },
+    /// The verified answer to an [`Effect::QueryLedgerTime`].
+    LedgerTime(TimeAnswer),
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.
@@ -76,6 +79,8 @@ pub enum Effect {
     FetchLedgerHeads(Vec<u64>),
     /// Asks for an [`Input::LedgerHeight`] that the ledger has signed together with `nonce`.
     QueryLedgerHeight { nonce: u64 },
+    /// Asks for an [`Input::LedgerTime`] with `nonce`, from a request that starts after this effect.
+    QueryLedgerTime { nonce: u64 },
     /// Whether this node should hold the member's links to other members.
     SetLeading(bool),
     /// Whether this node should have links to other members even if it does not lead.

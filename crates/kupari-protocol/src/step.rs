@@ -2,10 +2,10 @@
 
 mod context;
 pub(crate) mod gate;
+pub(crate) mod interval_clock;
 pub(crate) mod invalid;
 pub(crate) mod ledger_clock;
 pub(crate) mod message;
 pub(crate) mod peers;
-pub(crate) mod wall_clock;
 
 pub(crate) use context::{Step, StepOptions};

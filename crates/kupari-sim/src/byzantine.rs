@@ -74,6 +74,8 @@ pub enum Behavior {
     SabotageRelaying,
     /// Reports random distances and link qualities, other ones to each member.
     LieAboutLinks,
+    /// Answers time queries late, and with a clock that is off by up to a month.
+    LieAboutTime,
     /// Repeats cheap requests for costly answers. Only a process does: the simulator has no costs.
     FloodRequests,
 }
@@ -103,6 +105,7 @@ impl Behavior {
         Self::AbuseSeals,
         Self::SabotageRelaying,
         Self::LieAboutLinks,
+        Self::LieAboutTime,
     ];
 }
 

@@ -6,8 +6,9 @@
 mod chains;
 mod nodes;
 mod rollbacks;
+mod times;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
@@ -51,6 +52,8 @@ pub(crate) struct Checker {
     signed_headers: Vec<Vec<Header>>,
     /// By member and offset: the checksum of the history there.
     history_checksums: HashMap<(MemberId, u64), u64>,
+    /// The payer, payee and amount of each batched payment that has a `process_after` or `expires_at`.
+    timed_payments: HashSet<(MemberId, MemberId, u64)>,
 }
 
 impl Checker {
@@ -72,6 +75,7 @@ impl Checker {
             endorsements: HashMap::new(),
             signed_headers: vec![Vec::new(); member_count],
             history_checksums: HashMap::new(),
+            timed_payments: HashSet::new(),
         }
     }
 

@@ -135,6 +135,7 @@ impl Config {
         };
         config.max_sync_ms = choose(rng, &[2, 15, 150]);
         config.fault_kinds = choose_subset(rng, FaultKind::ALL);
+        config.limit_wrong_clocks();
         // The work per simulated second grows with the square of the member count.
         let max_fault_phase_ms = if member_count > 50 { 12_000 } else { 50_000 };
         config.fault_phase_ms = rng.random_range(8_000..max_fault_phase_ms);
@@ -174,6 +175,22 @@ impl Config {
             }
         }
         self.members.shuffle(rng);
+    }
+
+    /// Keeps the broken clock and the members that falsify theirs within f together.
+    fn limit_wrong_clocks(&mut self) {
+        let broken_count = usize::from(self.fault_kinds.contains(&FaultKind::BreakClock));
+        let max_count = self.get_fault_tolerance().saturating_sub(broken_count);
+        let behaviors = self.members.iter_mut().flat_map(|member| &mut member.behaviors);
+        for behavior in behaviors.filter(|it| **it == Behavior::LieAboutTime).skip(max_count) {
+            *behavior = Behavior::Stall;
+        }
+    }
+
+    /// Returns how far from the true time a payment may become due or expire. Skew affects many
+    /// clocks at once. A broken or falsified clock must have no effect.
+    pub(crate) fn get_clock_tolerance_ms(&self) -> u64 {
+        if self.fault_kinds.contains(&FaultKind::SkewClock) { MAX_CLOCK_SKEW_MS } else { 0 }
     }
 
     /// Returns about how long a payment takes without faults: four messages and three commits.

@@ -14,6 +14,9 @@ use crate::report::Outcome;
 use crate::simulation::{Event, Simulation};
 
 const MAX_BACKUP_COUNT: usize = 4;
+/// The offsets of a broken or falsified clock.
+pub(crate) const CLOCK_ERRORS_MS: [i64; 4] =
+    [-30 * DAY_MS as i64, -60_000, 60_000, 30 * DAY_MS as i64];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FaultKind {
@@ -121,8 +124,7 @@ impl Simulation {
     }
 
     fn break_clock(&mut self) -> &'static str {
-        let offsets_ms = [-30 * DAY_MS as i64, -60_000, 60_000, 30 * DAY_MS as i64];
-        let offset_ms = *offsets_ms.choose(&mut self.rng).expect("the list is not empty");
+        let offset_ms = *CLOCK_ERRORS_MS.choose(&mut self.rng).expect("the list is not empty");
         if self.config.seed.is_multiple_of(5) {
             self.ledger.clock_offset_ms = offset_ms;
             "fault: wrong ledger clock"

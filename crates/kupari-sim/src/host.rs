@@ -287,6 +287,7 @@ impl Simulation {
             self.check_key_use(id.host, key_use)?;
         }
         self.check_node_state(id.host)?;
+        self.check_batch_times(id.host)?;
         effects.into_iter().try_for_each(|effect| self.perform_effect(id, effect))?;
         self.start_sync(id);
         if !key_uses.is_empty() {
@@ -322,6 +323,7 @@ impl Simulation {
             }
             Effect::SubmitTransaction(transaction) => self.send_transaction(id.host, transaction),
             Effect::QueryLedgerHeight { nonce } => self.send_ledger_height(id.host, nonce),
+            Effect::QueryLedgerTime { nonce } => self.send_ledger_time(id, nonce),
             Effect::FetchLedgerHeads(head_indexes) => {
                 self.report.increment("fetch of the ledger's heads");
                 self.send_ledger_update(id.host, &head_indexes);

@@ -12,7 +12,7 @@ use kupari_types::crypto::{Signature, Signer};
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::ledger::{
     AcceptedHeads, HeightAnswer, LedgerStatement, LedgerUpdate, LedgerView, SignedTransaction,
-    Transaction,
+    TimeAnswer, Transaction,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
@@ -20,7 +20,7 @@ use rand::RngExt;
 use self::settlements::Settlements;
 use self::storage::Storage;
 use crate::crypto::{RecordingSigner, get_ledger_keys};
-use crate::host::HostId;
+use crate::host::{HostId, ProcessId};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, START_UNIX_MS, Simulation};
 
@@ -79,10 +79,7 @@ impl Simulation {
 
     /// Executes the next block, checks it, and sends it to the nodes.
     pub fn publish_block(&mut self) -> Outcome {
-        let executed = self.ledger.server.produce_block(
-            (START_UNIX_MS + self.queue.now_ms())
-                .saturating_add_signed(self.ledger.clock_offset_ms),
-        );
+        let executed = self.ledger.server.produce_block(self.read_ledger_clock());
         self.ledger.storage.commit_block(&executed.block, self.ledger.server.contract());
         self.ledger.signature = sign_view(&self.committee, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
@@ -124,6 +121,18 @@ impl Simulation {
             let input =
                 Input::LedgerHeight(HeightAnswer { nonce, height: self.ledger.view().height });
             let event = Event::Deliver(process.id, input.into());
+            self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
+        }
+    }
+
+    fn read_ledger_clock(&self) -> u64 {
+        (START_UNIX_MS + self.queue.now_ms()).saturating_add_signed(self.ledger.clock_offset_ms)
+    }
+
+    pub fn send_ledger_time(&mut self, process: ProcessId, nonce: u64) {
+        if self.ledger.is_reachable(process.host) {
+            let input = Input::LedgerTime(TimeAnswer { nonce, unix_ms: self.read_ledger_clock() });
+            let event = Event::Deliver(process, input.into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
         }
     }

@@ -27,6 +27,8 @@ pub enum Check {
     ConflictingSignatures,
     /// P6: no signature is made before its record is on a write quorum's disks.
     Durability,
+    /// In true time, no payment is batched before it is due or after it has expired.
+    PaymentTime,
     /// Once faults end, every payment finishes, reaches its feed and settles.
     Progress,
     /// Once an overload or outage ends, the queues of the links drain and finality is normal again.

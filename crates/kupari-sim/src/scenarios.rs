@@ -4,6 +4,7 @@
 mod aggregators;
 mod byzantine_members;
 mod clients;
+mod clocks;
 mod decoders;
 mod failover;
 mod feeds;

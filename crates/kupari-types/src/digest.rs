@@ -42,6 +42,7 @@ pub enum Domain {
     LedgerBase = 28,
     LedgerCertificate = 29,
     Registration = 30,
+    LedgerTime = 31,
     Bundle = 40,
     RelayRanking = 41,
     BundleShard = 42,

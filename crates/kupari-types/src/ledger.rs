@@ -24,7 +24,7 @@ pub use self::settlement::{
     SettledPair, Settlement, SettlementBlock, SettlementList,
 };
 pub use self::signed::{
-    Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer, TimeAnswer,
 };
 pub use self::update::{
     AcceptedHeads, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer, UpdateQuery,

@@ -68,7 +68,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
     };
     match view.status {
         PaymentStatus::Queued { waiting_on, expires_at_ms, shortfall } => {
-            payment.private.expires_at = Some(to_timestamp(expires_at_ms));
+            payment.private.expires_at = expires_at_ms.map(to_timestamp);
             payment.private.shortfall_minor = shortfall;
             payment.waiting_on = Some(match waiting_on {
                 WaitingOn::Funds => json::WaitingOn::Funds,

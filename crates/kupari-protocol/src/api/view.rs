@@ -27,7 +27,7 @@ pub struct PaymentView {
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum PaymentStatus {
     /// Durable, without a sequence number. `shortfall` is the amount less the available balance.
-    Queued { waiting_on: WaitingOn, expires_at_ms: u64, shortfall: u64 },
+    Queued { waiting_on: WaitingOn, expires_at_ms: Option<u64>, shortfall: u64 },
     /// In a batch that is signed and waits for a quorum.
     Pending { sequence: u64 },
     /// Certified, and so final.

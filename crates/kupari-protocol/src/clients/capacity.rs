@@ -61,7 +61,7 @@ impl ReservedFunds {
         if header_index != self.header_index {
             *self = Self { header_index, amount: 0 };
         }
-        let now_ms = step.clock.get_bounds(step.now).earliest_ms;
+        let now_ms = step.clock.get_interval(step.now).earliest_ms;
         // It needs no funds and leaves the queue at once. The console dismisses an id in this way.
         if request.options.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             return true;

@@ -45,6 +45,7 @@ impl Submit {
         payments: Vec<PaymentRequest>,
         create_record: fn(Vec<Arc<AcceptedPayment>>) -> PaymentsRecord,
     ) -> io::Result<Self> {
+        record_clock_status(step);
         let accepted_at_ms = step.get_timestamp_ms();
         let mut queue_size = QueueSize::new(step);
         let mut accepted = Vec::new();
@@ -131,6 +132,14 @@ impl Submit {
         let missing =
             || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
         results.collect::<Option<_>>().map(Response::Submitted).ok_or_else(missing)
+    }
+}
+
+/// Records whether the clock is synchronized, if that has changed.
+pub(super) fn record_clock_status(step: &mut Step) {
+    let is_synchronized = step.clock.is_synchronized(step.now);
+    if is_synchronized != step.state().is_clock_synchronized() {
+        step.record_lazily(PaymentsRecord::SetClockSynchronized(is_synchronized));
     }
 }
 

@@ -15,8 +15,7 @@ use crate::feed::backfill::Backfill;
 use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
 use crate::history::{AcceptedPayment, IdState};
 use crate::message::Direction;
-use crate::state::Committed;
-use crate::state::{Holds, MemberState, QueueIndex, Stage};
+use crate::state::{Committed, Holds, MemberState, QueueIndex, Stage};
 use crate::step::Step;
 
 pub(super) fn get_balance(
@@ -207,9 +206,7 @@ impl<'a> PaymentLookup<'a> {
         state: &'a MemberState,
         finished: HashMap<String, OwnPayment>,
     ) -> Self {
-        // Without other clocks the lower bound is near 0, and would call every overdue payment scheduled.
-        let earliest_ms = step.clock.get_bounds(step.now).earliest_ms;
-        let unix_ms = earliest_ms.max(step.get_timestamp_ms());
+        let unix_ms = step.get_timestamp_ms();
         Self { state, holds: state.get_holds(), unix_ms, finished }
     }
 
@@ -244,7 +241,8 @@ impl<'a> PaymentLookup<'a> {
         } else {
             WaitingOn::EarlierPayment
         };
-        PaymentStatus::Queued { waiting_on, expires_at_ms: payment.get_expiry_ms(), shortfall }
+        let expires_at_ms = self.state.get_expiry_ms(queue_index, payment);
+        PaymentStatus::Queued { waiting_on, expires_at_ms, shortfall }
     }
 
     /// Returns the result for `request`, whose id is accepted, or `None` if it is not.

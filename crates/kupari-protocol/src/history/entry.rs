@@ -17,8 +17,8 @@ use super::forgotten::{
 };
 use super::totals::FeedCheckpoint;
 use crate::api::{
-    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure,
-    FeedCorrection, MissingRange, PaymentRequest, Restart, Revision, Rollback, Statement,
+    AccountChange, BalanceCrossing, DiscardedStatements, Failure, FeedCorrection, MissingRange,
+    PaymentRequest, Restart, Revision, Rollback, Statement,
 };
 
 /// One element of the history.
@@ -146,17 +146,6 @@ impl AcceptedPayment {
     /// Returns the idempotency key.
     pub fn id(&self) -> &str {
         &self.request.remittance.id
-    }
-
-    /// Returns when the payment is both accepted and due.
-    pub(crate) fn get_due_ms(&self) -> u64 {
-        self.accepted_at_ms.max(self.request.options.process_after_ms.unwrap_or(0))
-    }
-
-    /// Returns when the payment expires if it is still queued.
-    pub fn get_expiry_ms(&self) -> u64 {
-        let default_ms = self.get_due_ms().saturating_add(DEFAULT_EXPIRY_MS);
-        self.request.options.expires_at_ms.unwrap_or(default_ms)
     }
 }
 

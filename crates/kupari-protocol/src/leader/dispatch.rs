@@ -38,7 +38,7 @@ impl Leader {
             self.payments.failure_backup.handle_connected(peer);
             self.feed.backfill.handle_connected(&mut self.step, peer);
             send_bound_query(&mut self.step, &self.chain, peer);
-            self.step.send(peer, ClockMessage::Time { unix_ms: self.step.now.unix_ms });
+            self.step.effects.push(self.step.clock.create_query(self.step.now, peer));
             if let Some(recovery) = &mut self.catch_up.lock_recovery {
                 recovery.schedule_query(peer, 0);
             }
@@ -93,8 +93,11 @@ impl Leader {
     ) -> Result<(), InvalidData> {
         let step = &mut self.step;
         match message {
-            PeerMessage::Clock(ClockMessage::Time { unix_ms }) => {
-                step.clock.handle_peer_time(step.now, from, unix_ms)
+            PeerMessage::Clock(ClockMessage::TimeQuery { nonce }) => {
+                step.send(from, ClockMessage::TimeAnswer { nonce, unix_ms: step.now.unix_ms })
+            }
+            PeerMessage::Clock(ClockMessage::TimeAnswer { nonce, unix_ms }) => {
+                step.clock.handle_answer(step.now, from, nonce, unix_ms)
             }
             PeerMessage::Chain(message) => {
                 if let Some(change) = self.chain.handle_message(step, from, message)? {

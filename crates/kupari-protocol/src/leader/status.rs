@@ -71,8 +71,15 @@ pub(super) fn get_member_status(
         is_waiting_for_funds: batch_builder.has_unfunded_payment(state.outbox()),
         has_forgotten_ids: state.has_forgotten_ids(),
         has_forgotten_failures: state.has_forgotten_failures(),
-        clock_error_ms: step.now.unix_ms.wrapping_sub(step.get_timestamp_ms()).cast_signed(),
+        clock_error_ms: compute_clock_error_ms(step),
     }
+}
+
+/// Returns the system clock minus the timestamp, or 0 if that difference is not worth a warning.
+fn compute_clock_error_ms(step: &Step) -> i64 {
+    const TOLERANCE_MS: u64 = 10_000;
+    let error_ms = step.now.unix_ms.wrapping_sub(step.get_timestamp_ms()).cast_signed();
+    if error_ms.unsigned_abs() > TOLERANCE_MS { error_ms } else { 0 }
 }
 
 pub(super) fn find_payment_blocker(

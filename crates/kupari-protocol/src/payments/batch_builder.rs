@@ -4,6 +4,7 @@ mod funds_check;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::funds_check::answer_funds_query;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
@@ -12,7 +13,6 @@ use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, Re
 use rand::RngExt;
 
 use self::funds_check::FundsCheck;
-pub(crate) use self::funds_check::answer_funds_query;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::chain::named_blocks::NamedBlocks;
@@ -54,6 +54,8 @@ pub(crate) struct BatchBuilder {
     held_indexes: BTreeSet<QueueIndex>,
     /// The payments from this queue index on are not in `expiries` yet. Most never get there.
     first_without_expiry: QueueIndex,
+    /// The first earlier payment that is not either, because its default expiry had no anchor.
+    first_unanchored: Option<QueueIndex>,
     expiries: Timers,
     next_expiry_check_ms: u64,
     /// The failures that a scan has found, until [`get_decision_capacity`] lets them be decided.
@@ -290,7 +292,7 @@ impl BatchBuilder {
     }
 
     fn scan_queue(&mut self, step: &Step) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
-        let (state, time) = (step.state(), step.clock.get_bounds(step.now));
+        let (state, time) = (step.state(), step.clock.get_interval(step.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
@@ -300,6 +302,7 @@ impl BatchBuilder {
             self.ready.iter().filter(|entry| entry.claim == Some(FundsClaim::Reserved));
         let reserved_since_ms = reservations.map(|entry| entry.ready_ms).min().unwrap_or(u64::MAX);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
+        let mut uncertain_count = 0;
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
         let mut pass_over = |candidate: Candidate, amount: u64| {
@@ -327,7 +330,8 @@ impl BatchBuilder {
             }
             let total =
                 totals.entry(payee).or_insert(state.cut().get_totals(step.member).get(payee));
-            let block_deadline_ms = payment.get_expiry_ms().saturating_sub(EXPIRY_MARGIN_MS);
+            let expiry_ms = state.get_expiry_ms(queue_index, payment).unwrap_or(u64::MAX);
+            let block_deadline_ms = expiry_ms.saturating_sub(EXPIRY_MARGIN_MS);
             let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
             let mut keep_waiting =
                 |claim| waiting.push(Candidate { required_amount: 0, claim, ..candidate });
@@ -338,7 +342,8 @@ impl BatchBuilder {
                 || self.undecided_failures.contains_key(&queue_index)
             {
                 continue;
-            } else if let Some(failure) = find_failure(step, time.earliest_ms, payment) {
+            } else if let Some(failure) = find_failure(step, time.earliest_ms, queue_index, payment)
+            {
                 failures.push((queue_index, failure));
             } else if holds.find_reason(queue_index, request).is_some() {
                 self.held_indexes.insert(queue_index);
@@ -346,8 +351,9 @@ impl BatchBuilder {
             {
                 // No confirmation overrides a failure from before a rollback.
                 failures.push((queue_index, failure));
-            } else if payment.get_expiry_ms() <= time.latest_ms {
+            } else if expiry_ms <= time.latest_ms {
                 // The clocks disagree on whether it has expired.
+                uncertain_count += 1;
                 self.scheduled.push(0, queue_index);
             } else if let Some(due_ms) = request.options.process_after_ms
                 && due_ms > time.latest_ms
@@ -385,7 +391,7 @@ impl BatchBuilder {
                 failures.push((queue_index, Failure::TotalOverflow));
             }
         }
-        let delay_ms = waiting.len() as u64 / RESCANNED_PAYMENTS_PER_MS;
+        let delay_ms = (waiting.len() as u64 + uncertain_count) / RESCANNED_PAYMENTS_PER_MS;
         self.next_scan_ms = step.now_ms() + delay_ms.min(EXPIRY_CHECK_INTERVAL_MS);
         self.ready.splice(..examined_count, waiting);
         (queue_indexes, failures)
@@ -424,16 +430,20 @@ impl BatchBuilder {
         {
             return;
         }
-        let (state, now_ms) = (step.state(), step.clock.get_bounds(step.now).earliest_ms);
+        let (state, now_ms) = (step.state(), step.clock.get_interval(step.now).earliest_ms);
         let (queue, holds) = (state.outbox().queue(), state.get_holds());
         if !is_account_active(step) || self.had_forgotten_ids && !holds.has_forgotten_ids {
             self.reset();
         }
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         self.remove_stale_entries(state.outbox());
+        if let Some(queue_index) = self.first_unanchored.take_if(|_| state.is_clock_synchronized())
+        {
+            self.first_without_expiry = queue_index;
+        }
         let find_failure = |queue_index| {
             let payment = queue.get(&queue_index)?;
-            let failure = find_failure(step, now_ms, payment).or_else(|| {
+            let failure = find_failure(step, now_ms, queue_index, payment).or_else(|| {
                 let is_released = holds.find_reason(queue_index, &payment.request).is_none();
                 is_released.then(|| step.working.failure_key.find_failure(state, payment.id()))?
             })?;
@@ -444,7 +454,10 @@ impl BatchBuilder {
             self.first_without_expiry = queue_index + 1;
             match find_failure(queue_index) {
                 Some(failure) => failures.push(failure),
-                None => self.expiries.push(payment.get_expiry_ms(), queue_index),
+                None => match state.get_expiry_ms(queue_index, payment) {
+                    Some(expiry_ms) => self.expiries.push(expiry_ms, queue_index),
+                    None => _ = self.first_unanchored.get_or_insert(queue_index),
+                },
             }
         }
         failures
@@ -475,13 +488,19 @@ fn is_account_active(step: &Step) -> bool {
 }
 
 /// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
-fn find_failure(step: &Step, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
+fn find_failure(
+    step: &Step,
+    now_ms: u64,
+    queue_index: QueueIndex,
+    payment: &AcceptedPayment,
+) -> Option<Failure> {
     let (state, request) = (step.state(), &payment.request);
     let failure = if state.is_possible_duplicate(request) && !state.is_held_for_recovery(request) {
         Failure::PossibleDuplicate
     } else if !is_account_active(step) {
         Failure::AccountClosed
-    } else if payment.get_expiry_ms() <= now_ms {
+    } else if state.get_expiry_ms(queue_index, payment).is_some_and(|expiry_ms| expiry_ms <= now_ms)
+    {
         Failure::Expired
     } else {
         return None;

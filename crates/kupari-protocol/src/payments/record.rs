@@ -53,6 +53,8 @@ define_tagged_enum! {
         RepeatFailure(QueueIndex, Failure) = 120,
         /// Notes that the log of failed ids has those of data versions 2 and 3.
         FinishFailedIdImport = 121,
+        /// Notes whether the leader knows the Unix time well enough to count default expiries from it.
+        SetClockSynchronized(bool) = 122,
     }
 }
 
@@ -98,6 +100,7 @@ impl MemberState {
             PaymentsRecord::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
+            &PaymentsRecord::SetClockSynchronized(value) => self.set_clock_synchronized(value),
             PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batch(),
             PaymentsRecord::RequeueOmittedPayments => self.payments.omitted_payments.clear(),
             PaymentsRecord::ReconcilePayee(payee) => self.reconcile_payee(*payee),

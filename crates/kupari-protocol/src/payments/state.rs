@@ -2,6 +2,7 @@
 
 pub(crate) mod balance;
 pub(crate) mod claims;
+pub(crate) mod expiry;
 pub(crate) mod failures;
 pub(crate) mod holds;
 pub(crate) mod omitted;
@@ -18,6 +19,7 @@ use kupari_types::MemberId;
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::formats::Section;
 use crate::payments::state::claims::TimedClaim;
+use crate::payments::state::expiry::ExpiryAnchors;
 use crate::payments::state::failures::Failures;
 use crate::payments::state::omitted::OmittedPayments;
 use crate::state::{MemberState, Outbox, QueueIndex};
@@ -45,6 +47,7 @@ pub(crate) struct PaymentsState {
     pub omitted_payments: OmittedPayments,
     /// The result of the leader's latest scan of the queue.
     pub claims: BTreeMap<QueueIndex, TimedClaim>,
+    pub expiry_anchors: ExpiryAnchors,
 }
 
 impl Section for PaymentsState {

@@ -3,6 +3,7 @@
 use kupari_types::Digest;
 
 use super::{HistorySink, MemberState, Record};
+use crate::feed::record::FeedRecord;
 use crate::history::HistoryRecord;
 use crate::payments::failure_backup::FailureKey;
 use crate::payments::id_registry::IdRegistry;
@@ -33,8 +34,15 @@ impl WorkingState {
     }
 
     /// Applies `record` at the Unix time `time_ms`, and passes it to `log_record` together with the
-    /// records that it implies.
-    pub fn apply(&mut self, time_ms: u64, record: Record, mut log_record: impl FnMut(Record)) {
+    /// records that it implies. Returns whether it adds an event to the history.
+    pub fn apply(
+        &mut self,
+        time_ms: u64,
+        record: Record,
+        mut log_record: impl FnMut(Record),
+    ) -> bool {
+        // The preview omits incoming payments.
+        let mut has_event = matches!(record, Record::Feed(FeedRecord::Deliver(_)));
         self.cut_version +=
             u64::from(matches!(&record, Record::Chain(record) if record.changes_cut_or_view()));
         let time_record =
@@ -46,12 +54,14 @@ impl WorkingState {
             .or_else(|| failed_ids.pop().map(|id| PaymentsRecord::LogFailedId(id).into()))
         {
             let mut note_entry = |entry: &_| {
+                has_event = true;
                 self.ids.note_recorded(entry);
                 failed_ids.extend(self.failure_key.find_failed_id(entry));
             };
             self.state.apply(&record, &mut HistorySink::Preview(&mut note_entry));
             log_record(record.shorten(&self.state));
         }
+        has_event
     }
 
     #[cfg(test)]

@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::{Batch, Committee, MemberId, Time};
+use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::gate::{Action, Gate};
+use super::interval_clock::IntervalClock;
 use super::peers::Peers;
-use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
+use crate::history::record::HistoryRecord;
 use crate::message::PeerMessage;
 use crate::node_io::Origin;
 use crate::payments::id_registry::IdRegistry;
@@ -38,7 +40,7 @@ pub(crate) struct Step {
     pub member: MemberId,
     pub tuning: Tuning,
     pub now: Time,
-    pub clock: WallClock,
+    pub clock: IntervalClock,
     pub working: WorkingState,
     pub gate: Gate,
 
@@ -55,9 +57,9 @@ pub(crate) struct Step {
 
 impl Step {
     pub fn new(options: StepOptions, gate: Gate) -> Self {
-        let StepOptions { committee, member, tuning, state, ids, rng, now } = options;
+        let StepOptions { committee, member, tuning, state, ids, mut rng, now } = options;
         Self {
-            clock: WallClock::new(&committee, state.time_ms()),
+            clock: IntervalClock::new(&committee, member, rng.random(), now),
 
             peers: Peers::new(&committee, member),
             working: WorkingState::new(state, ids, gate.derive_secret()),
@@ -89,6 +91,18 @@ impl Step {
     /// Returns the Unix time for records and answers.
     pub fn get_timestamp_ms(&self) -> u64 {
         self.clock.get_timestamp_ms(self.now)
+    }
+
+    /// Sends the clock's queries, and dates the events that have waited for its first answers.
+    pub fn advance_clock(&mut self) {
+        let is_reachable = |peer| self.peers.is_reachable(peer, self.now.monotonic_ms);
+        let deadline_ms = self.clock.advance(self.now, is_reachable, &mut self.effects);
+        self.wake_at(deadline_ms);
+        if self.gate.is_awaiting_timestamp && !self.clock.is_timestamp_provisional(self.now) {
+            let time_ms = self.get_timestamp_ms();
+            self.working.apply(time_ms, HistoryRecord::SetTime(time_ms).into(), drop);
+            self.gate.set_timestamp(time_ms);
+        }
     }
 
     /// Returns whether `deadline_ms` has passed. If not, the leader is advanced again by then.
@@ -128,7 +142,11 @@ impl Step {
 
     fn record_by(&mut self, record: Record, deadline_ms: u64) {
         let time_ms = self.get_timestamp_ms();
-        self.working.apply(time_ms, record, |record| self.gate.push_record(record, deadline_ms));
+        let has_event = self
+            .working
+            .apply(time_ms, record, |record| self.gate.push_record(record, deadline_ms));
+        self.gate.is_awaiting_timestamp |=
+            has_event && self.clock.is_timestamp_provisional(self.now);
     }
 
     /// Performs `action` as soon as every record so far is committed.
@@ -193,7 +211,9 @@ impl Step {
         let (tuning, now) = Default::default();
         let ids = IdRegistry::new(state.outbox(), &[]);
         let seed = StepOptions { committee, member, tuning, state, ids, rng, now };
-        Self::new(seed, Gate::new(network.keys[0].clone(), 1))
+        let mut step = Self::new(seed, Gate::new(network.keys[0].clone(), 1));
+        step.clock.trust_system_clock();
+        step
     }
 
     /// Changes the state as a restart of all nodes with intact disks does.

@@ -15,6 +15,7 @@ use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::{Certificate, Committee, Digest, MemberId, SignedHeader};
 
+use crate::history::HistoryRecord;
 use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
 
@@ -63,6 +64,8 @@ pub(crate) struct Gate {
     actions: Vec<Action>,
     reads: Vec<Action>,
     flush_deadline_ms: u64,
+    /// Whether `records` have an event that the clock cannot date yet. They stay queued meanwhile.
+    pub is_awaiting_timestamp: bool,
     /// The log entries of this term that are not applied to the committed state yet, decoded.
     unapplied: VecDeque<(u64, Vec<Record>)>,
     waiting: Vec<Waiting>,
@@ -77,6 +80,7 @@ impl Gate {
             actions: Vec::new(),
             reads: Vec::new(),
             flush_deadline_ms: u64::MAX,
+            is_awaiting_timestamp: false,
             unapplied: VecDeque::new(),
             waiting: Vec::new(),
         }
@@ -106,7 +110,18 @@ impl Gate {
 
     /// Returns when [`Gate::flush`] has work to do.
     pub fn get_deadline_ms(&self) -> u64 {
-        if self.reads.is_empty() { self.flush_deadline_ms } else { 0 }
+        if self.reads.is_empty() { self.get_append_deadline_ms() } else { 0 }
+    }
+
+    fn get_append_deadline_ms(&self) -> u64 {
+        if self.is_awaiting_timestamp { u64::MAX } else { self.flush_deadline_ms }
+    }
+
+    /// Dates all queued records with the Unix time `time_ms`, and lets them be appended.
+    pub fn set_timestamp(&mut self, time_ms: u64) {
+        self.records.retain(|record| !matches!(record, Record::History(HistoryRecord::SetTime(_))));
+        self.records.insert(0, HistoryRecord::SetTime(time_ms).into());
+        self.is_awaiting_timestamp = false;
     }
 
     /// Appends the queued records as one log entry, if they are due.
@@ -119,7 +134,7 @@ impl Gate {
                 round,
             }));
         }
-        if now_ms < self.flush_deadline_ms {
+        if now_ms < self.get_append_deadline_ms() {
             return;
         }
         self.flush_deadline_ms = u64::MAX;

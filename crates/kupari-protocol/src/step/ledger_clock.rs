@@ -40,13 +40,6 @@ impl LedgerClock {
         !self.samples.is_empty()
     }
 
-    /// Returns whether the samples also bound the Unix time from above. The first ones may be early by
-    /// a whole outage: a restarted ledger serves its last block, and continues that block's time until
-    /// members have reported their clocks.
-    pub fn has_upper_bound(&self) -> bool {
-        self.samples.len() == SAMPLE_COUNT
-    }
-
     /// Returns the time nearest to `unix_ms` that the ledger's clock could show at `monotonic_ms`.
     pub fn clamp_time(&self, monotonic_ms: u64, unix_ms: u64) -> u64 {
         let extrapolate = |sample: &Time| sample.unix_ms + (monotonic_ms - sample.monotonic_ms);

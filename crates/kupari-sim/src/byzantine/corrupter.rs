@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
+use kupari_protocol::message::ClockMessage;
 use kupari_protocol::message::{
     AggregationMessage, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality, Objection,
 };
@@ -15,6 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::Behavior;
+use crate::faults::CLOCK_ERRORS_MS;
 
 /// What has reached the Byzantine members.
 #[derive(Default)]
@@ -102,6 +104,16 @@ impl<R: Rng> Corrupter<'_, R> {
                     is_dropped = true;
                 }
                 Behavior::Stall if is_aggregating => delay_ms = self.rng.random_range(100..700),
+                Behavior::LieAboutTime => {
+                    let PeerMessage::Clock(ClockMessage::TimeAnswer { unix_ms, .. }) = &mut message
+                    else {
+                        continue;
+                    };
+                    // The error depends only on the time, so the coalition agrees on it.
+                    let index = (*unix_ms / 10_000) as usize % CLOCK_ERRORS_MS.len();
+                    *unix_ms = unix_ms.saturating_add_signed(CLOCK_ERRORS_MS[index]);
+                    delay_ms = *[0, 0, 3_000, 20_000].choose(self.rng)?;
+                }
                 Behavior::SabotageRelaying => match &mut message {
                     PeerMessage::Aggregation(AggregationMessage::Shard(shard))
                         if self.rng.random() =>

@@ -64,6 +64,7 @@ fn describe_corruption(behavior: Behavior) -> &'static str {
         Behavior::LieInCatchUp => "attack: false catch-up data",
         Behavior::MutateMessages => "attack: mutated message",
         Behavior::SabotageRelaying => "attack: withheld or altered shard",
+        Behavior::LieAboutTime => "attack: false or late time",
         Behavior::LieAboutLinks => "attack: false link report",
         _ => "attack: withheld or delayed message",
     }

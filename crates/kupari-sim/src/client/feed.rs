@@ -48,6 +48,11 @@ struct Received {
 }
 
 impl Feed {
+    #[cfg(test)]
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+
     pub fn get_received_total(&self, payer: MemberId) -> u64 {
         self.received.get(&payer).map_or(0, |received| received.total)
     }

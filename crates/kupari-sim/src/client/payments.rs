@@ -10,13 +10,8 @@ use kupari_types::MemberId;
 use kupari_types::ledger::AccountStatus;
 
 use super::Call;
-use crate::config::MAX_CLOCK_SKEW_MS;
-use crate::faults::FaultKind;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, START_UNIX_MS, Simulation};
-
-/// How early the manual allows a payment to become due or expire.
-const CLOCK_TOLERANCE_MS: u64 = 500;
 
 /// A payment, and the most advanced status that its client has seen.
 #[derive(Debug)]
@@ -294,9 +289,7 @@ impl Simulation {
             Status,
             "member {member} changed {request:?} from {earlier:?} to {view:?}"
         );
-        // Skew affects many clocks at once. One broken clock must have no effect.
-        let has_skew = self.config.fault_kinds.contains(&FaultKind::SkewClock);
-        let tolerance_ms = CLOCK_TOLERANCE_MS + if has_skew { MAX_CLOCK_SKEW_MS } else { 0 };
+        let tolerance_ms = self.config.get_clock_tolerance_ms();
         let latest_clock_ms = START_UNIX_MS + self.queue.now_ms() + tolerance_ms;
         let is_early =
             request.options.process_after_ms.is_some_and(|due_ms| due_ms > latest_clock_ms);

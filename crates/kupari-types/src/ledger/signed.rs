@@ -87,6 +87,15 @@ pub struct HeightAnswer {
     pub height: u64,
 }
 
+/// The answer to `GET /v1/time`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeAnswer {
+    /// The random value in the request.
+    pub nonce: u64,
+    /// The reading of the ledger's system clock. Unlike a block's time, no member influences it.
+    pub unix_ms: u64,
+}
+
 /// A value that the ledger signs.
 pub trait LedgerStatement: BorshSerialize {
     /// Separates the signatures of different types.
@@ -112,6 +121,10 @@ impl LedgerStatement for StatusAnswer {
 
 impl LedgerStatement for HeightAnswer {
     const DOMAIN: Domain = Domain::LedgerHeight;
+}
+
+impl LedgerStatement for TimeAnswer {
+    const DOMAIN: Domain = Domain::LedgerTime;
 }
 
 /// A value with the ledger's signature, which has not been verified.

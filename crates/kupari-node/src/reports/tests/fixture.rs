@@ -220,8 +220,11 @@ impl Fixture {
     }
 
     pub fn queue_payments(&mut self, count: u64) {
-        let status =
-            PaymentStatus::Queued { waiting_on: WaitingOn::Funds, expires_at_ms: 0, shortfall: 1 };
+        let status = PaymentStatus::Queued {
+            waiting_on: WaitingOn::Funds,
+            expires_at_ms: Some(0),
+            shortfall: 1,
+        };
         for queue_index in 0..count {
             let row = self.create_row(Direction::Outgoing, MemberId(2), status);
             let remittance = Remittance::new(format!("queued {queue_index}"), String::new());

@@ -7,12 +7,13 @@ use kupari_types::{CutEntry, Head, Remittance};
 
 use super::*;
 use crate::Effect;
-use crate::api::{PaymentOptions, PaymentRequest};
+use crate::api::{DEFAULT_EXPIRY_MS, PaymentOptions, PaymentRequest};
 use crate::chain::record::ChainRecord;
 use crate::message::FundsReport;
 use crate::migration::record::MigrationRecord;
 use crate::payments::record::PaymentsRecord;
 use crate::state::Record;
+use crate::step::interval_clock::IntervalClock;
 
 const BALANCE: u64 = 100;
 
@@ -213,9 +214,29 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
         (0, Some((FundsClaim::Unfunded, 0))),
         (1, Some((FundsClaim::Reserved, 1))),
     ]));
+    // The new leader has a quorum's answers, one of which is a minute behind.
+    step.clock = IntervalClock::new(&step.committee, step.member, 0, step.now);
+    step.clock.handle_answer(step.now, MemberId(1), 0, step.now.unix_ms);
+    step.clock.handle_answer(step.now, MemberId(2), 0, 0);
     let mut builder = BatchBuilder::new(step.state());
     accept_payment(&mut step, "fee", 1, Priority::High);
     assert!(builder.scan_queue(&step).0.is_empty());
+}
+
+#[test]
+fn payment_expires_a_day_after_its_anchor() {
+    let (mut builder, mut step) = create_builder();
+    accept_with_options(&mut step, "dated", BALANCE + 1, PaymentOptions::default());
+    step.record(PaymentsRecord::SetClockSynchronized(false));
+    accept_with_options(&mut step, "anchored", BALANCE + 1, PaymentOptions::default());
+    for (unix_ms, expected_count) in
+        [(2 * DEFAULT_EXPIRY_MS, 1), (3 * DEFAULT_EXPIRY_MS - 1_000, 1), (3 * DEFAULT_EXPIRY_MS, 2)]
+    {
+        step.now = kupari_types::Time { monotonic_ms: unix_ms, unix_ms };
+        builder.fail_payments(&mut step);
+        assert_eq!(step.state().decided_failures().len(), expected_count, "at {unix_ms}");
+        step.record(PaymentsRecord::SetClockSynchronized(true));
+    }
 }
 
 #[test]

@@ -1,0 +1,256 @@
+//! The Unix time by which payments become due and expire, as an interval that contains the true time.
+//!
+//! The sources are the system clocks of all members and of the ledger. An answer to a query was read
+//! within its round trip, so a delay only widens it. A time has passed, or is still ahead, if
+//! max(2, f + 1, a majority of the answers) sources say so. One of those is right while at most
+//! max(1, f) clocks are wrong or Byzantine.
+//!
+//! For the first [`START_TIMEOUT_MS`], a source without an answer counts as one that votes for no bound,
+//! so that the fastest answers do not decide alone.
+
+#[cfg(test)]
+mod tests;
+mod vote;
+
+use kupari_types::{Committee, MemberId, Time};
+
+pub(crate) use self::vote::TimeInterval;
+use self::vote::{Reading, Tally};
+use crate::Effect;
+use crate::message::ClockMessage;
+
+/// Exceeds the longest delay between a peer's connection attempts.
+const START_TIMEOUT_MS: u64 = 5_000;
+/// The sources are queried in turn, each once in this time.
+const QUERY_INTERVAL_MS: u64 = 60_000;
+/// An older answer is dropped, unless too few sources have a newer one.
+const SAMPLE_LIFETIME_MS: u64 = 10 * QUERY_INTERVAL_MS;
+/// While the interval is wider, the sources without such a narrow answer are queried again.
+const TARGET_WIDTH_MS: u64 = 1_000;
+/// The widest interval from which a default expiry counts. An isolated node reaches it after 16 hours.
+const MAX_SYNCHRONIZED_WIDTH_MS: u64 = 60_000;
+const MIN_RETRY_DELAY_MS: u64 = 250;
+/// The retry delay doubles up to this time per source, which limits the rate in a large network.
+const MAX_RETRY_DELAY_MS_PER_SOURCE: u64 = 100;
+/// A larger step of the system clock restarts the measurement: it may be the correction after a pause
+/// that the monotonic clock has missed.
+const MAX_STEP_MS: u64 = 1_000;
+
+#[derive(Clone, Copy)]
+struct Sample {
+    /// The monotonic time of the query.
+    query_ms: u64,
+    reading: Reading,
+}
+
+pub(crate) struct IntervalClock {
+    member: MemberId,
+    /// The source after the last member.
+    ledger: MemberId,
+    min_vote_count: usize,
+    /// At least 2.
+    quorum_size: usize,
+    /// A nonce is this random value plus the monotonic time of its query. A member that forges one
+    /// falsifies only its own answer.
+    nonce_offset: u64,
+    /// By source, the answer to the latest query.
+    samples: Vec<Option<Sample>>,
+    tally: Tally,
+    /// The monotonic time at which the measurement started or restarted.
+    start_ms: u64,
+    /// Until the start timeout, the tally of the answers since `start_ms`.
+    start_tally: Option<Tally>,
+    /// The time of the latest [`IntervalClock::advance`].
+    previous_time: Option<Time>,
+    /// The source of the latest periodic query.
+    polled_source: MemberId,
+    next_poll_ms: u64,
+    next_retry_ms: u64,
+    retry_delay_ms: u64,
+}
+
+impl IntervalClock {
+    pub fn new(committee: &Committee, member: MemberId, nonce_offset: u64, now: Time) -> Self {
+        // The only member of a network must not depend on the ledger.
+        let min_vote_count = (committee.fault_tolerance() + 1).max(2).min(committee.member_count());
+        let tally = Tally::new(std::iter::empty(), 2);
+        Self {
+            member,
+            ledger: committee.ledger_payee(),
+            min_vote_count,
+            quorum_size: committee.quorum_size().max(2),
+            nonce_offset,
+            samples: vec![None; committee.member_count() + 1],
+            tally,
+            start_ms: now.monotonic_ms,
+            start_tally: Some(tally),
+            previous_time: None,
+            polled_source: member,
+            next_poll_ms: 0,
+            next_retry_ms: 0,
+            retry_delay_ms: MIN_RETRY_DELAY_MS,
+        }
+    }
+
+    /// Returns the interval that decides whether a payment is due or expired. With too few answers
+    /// it is unbounded.
+    pub fn get_interval(&self, now: Time) -> TimeInterval {
+        if self.has_stepped(now) {
+            return TimeInterval { earliest_ms: 0, latest_ms: u64::MAX };
+        }
+        self.start_tally.as_ref().unwrap_or(&self.tally).get_interval(now)
+    }
+
+    /// Returns the time for records and answers: the system clock, corrected by the answers so far.
+    pub fn get_timestamp_ms(&self, now: Time) -> u64 {
+        let TimeInterval { earliest_ms, latest_ms } = self.tally.get_interval(now);
+        now.unix_ms.clamp(earliest_ms, latest_ms)
+    }
+
+    /// Returns whether answers that could correct the timestamp are still expected after the start.
+    pub fn is_timestamp_provisional(&self, now: Time) -> bool {
+        let count_members = || 1 + self.samples[..self.ledger.index()].iter().flatten().count();
+        self.start_tally.is_some()
+            && self.get_interval(now).get_width_ms() > TARGET_WIDTH_MS
+            && count_members() < self.quorum_size
+    }
+
+    /// Returns whether a default expiry may count from the timestamp.
+    pub fn is_synchronized(&self, now: Time) -> bool {
+        let is_narrow =
+            |interval: TimeInterval| interval.get_width_ms() <= MAX_SYNCHRONIZED_WIDTH_MS;
+        // A quorum's answers need not wait for the start timeout, unless some precede a step.
+        is_narrow(self.get_interval(now))
+            || is_narrow(self.tally.get_interval(now))
+                && !self.is_timestamp_provisional(now)
+                && !self.has_stepped(now)
+                && self.samples.iter().flatten().all(|sample| sample.query_ms >= self.start_ms)
+    }
+
+    pub fn create_query(&self, now: Time, source: MemberId) -> Effect {
+        let nonce = self.nonce_offset.wrapping_add(now.monotonic_ms);
+        match source == self.ledger {
+            true => Effect::QueryLedgerTime { nonce },
+            false => {
+                Effect::SendPeer { to: source, message: ClockMessage::TimeQuery { nonce }.into() }
+            }
+        }
+    }
+
+    /// Returns a query for the ledger, which has sent a block, unless it has a narrow answer.
+    pub fn handle_ledger_block(&self, now: Time) -> Option<Effect> {
+        self.lacks_narrow_sample(now, self.ledger).then(|| self.create_query(now, self.ledger))
+    }
+
+    /// `source` is another member, or [`Committee::ledger_payee`].
+    pub fn handle_answer(&mut self, now: Time, source: MemberId, nonce: u64, unix_ms: u64) {
+        let query_ms = nonce.wrapping_sub(self.nonce_offset);
+        let sample = &mut self.samples[source.index()];
+        if (self.start_ms..=now.monotonic_ms).contains(&query_ms)
+            && sample.is_none_or(|previous| previous.query_ms < query_ms)
+        {
+            let reading = Reading::new(unix_ms, query_ms, now.monotonic_ms);
+            *sample = Some(Sample { query_ms, reading });
+            self.count_votes();
+        }
+    }
+
+    /// Adds the queries that are due to `effects`. Returns the monotonic time of the next call.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        is_reachable: impl Fn(MemberId) -> bool,
+        effects: &mut Vec<Effect>,
+    ) -> u64 {
+        let (now_ms, source_count) = (now.monotonic_ms, self.samples.len() as u64);
+        self.update_start_phase(now);
+        let mut sources = Vec::new();
+        let is_wide = self.get_interval(now).get_width_ms() > TARGET_WIDTH_MS;
+        if !is_wide {
+            self.retry_delay_ms = MIN_RETRY_DELAY_MS;
+        } else if self.next_retry_ms <= now_ms {
+            let all_sources = (0..=self.ledger.0).map(MemberId);
+            sources.extend(all_sources.filter(|&source| self.lacks_narrow_sample(now, source)));
+            self.next_retry_ms = now_ms + self.retry_delay_ms;
+            self.retry_delay_ms =
+                (2 * self.retry_delay_ms).min(source_count * MAX_RETRY_DELAY_MS_PER_SOURCE);
+        }
+        if self.next_poll_ms <= now_ms {
+            self.next_poll_ms = now_ms + QUERY_INTERVAL_MS / source_count;
+            self.polled_source = MemberId((self.polled_source.0 + 1) % (self.ledger.0 + 1));
+            self.drop_stale_sample(now_ms, self.polled_source);
+            sources.push(self.polled_source);
+        }
+        sources.retain(|&it| it == self.ledger || it != self.member && is_reachable(it));
+        effects.extend(sources.into_iter().map(|source| self.create_query(now, source)));
+        let start_deadline_ms = self.start_tally.map(|_| self.start_ms + START_TIMEOUT_MS);
+        let deadlines = [start_deadline_ms, is_wide.then_some(self.next_retry_ms)];
+        deadlines.into_iter().flatten().fold(self.next_poll_ms, u64::min)
+    }
+
+    fn has_stepped(&self, now: Time) -> bool {
+        self.previous_time.is_some_and(|previous| {
+            let elapsed_ms = now.monotonic_ms - previous.monotonic_ms;
+            now.unix_ms.abs_diff(previous.unix_ms.saturating_add(elapsed_ms)) > MAX_STEP_MS
+        })
+    }
+
+    fn update_start_phase(&mut self, now: Time) {
+        if self.has_stepped(now) {
+            // A query of this millisecond may precede the pause.
+            self.start_ms = now.monotonic_ms + 1;
+            (self.next_retry_ms, self.retry_delay_ms) = (self.start_ms, MIN_RETRY_DELAY_MS);
+            self.start_tally = Some(self.tally);
+            self.count_votes();
+        } else if self.start_tally.is_some() && self.start_ms + START_TIMEOUT_MS <= now.monotonic_ms
+        {
+            self.start_tally = None;
+            for sample in &mut self.samples {
+                sample.take_if(|sample| sample.query_ms < self.start_ms);
+            }
+            self.count_votes();
+        }
+        self.previous_time = Some(now);
+    }
+
+    /// The bounds of the interval may come from two answers, so each gets half of the target width.
+    fn lacks_narrow_sample(&self, now: Time, source: MemberId) -> bool {
+        self.samples[source.index()].is_none_or(|Sample { query_ms, reading }| {
+            let width_ms = reading.extrapolate_to(now.monotonic_ms).get_width_ms();
+            query_ms < self.start_ms || width_ms > TARGET_WIDTH_MS / 2
+        })
+    }
+
+    /// An isolated node keeps all of its samples, so its interval continues.
+    fn drop_stale_sample(&mut self, now_ms: u64, source: MemberId) {
+        let is_stale = |sample: &Sample| sample.query_ms + SAMPLE_LIFETIME_MS < now_ms;
+        let fresh_samples = self.samples.iter().flatten().filter(|sample| !is_stale(sample));
+        if self.samples[source.index()].as_ref().is_some_and(is_stale)
+            && 1 + fresh_samples.count() >= self.quorum_size
+        {
+            self.samples[source.index()] = None;
+            self.count_votes();
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let samples = self.samples.iter().flatten();
+        let create_tally = |first_query_ms, min_vote_count: usize| {
+            let samples = samples.clone().filter(|sample| sample.query_ms >= first_query_ms);
+            let answer_count = 1 + samples.clone().count();
+            let vote_count = min_vote_count.max(answer_count / 2 + 1);
+            Tally::new(samples.map(|sample| sample.reading), vote_count)
+        };
+        // A quorum that agrees never waits for the timeout.
+        let start_vote_count =
+            (self.samples.len() / 2 + 1).clamp(self.min_vote_count, self.quorum_size);
+        self.tally = create_tally(0, self.min_vote_count);
+        self.start_tally = self.start_tally.map(|_| create_tally(self.start_ms, start_vote_count));
+    }
+
+    /// Lets the system clock decide alone until the next answer.
+    #[cfg(test)]
+    pub fn trust_system_clock(&mut self) {
+        (self.tally, self.start_tally) = (Tally::new(std::iter::empty(), 1), None);
+    }
+}
