@@ -62,6 +62,7 @@ pub struct Balance {
     /// `pending_out_minor`, `queued_minor` and `unreported_minor`, none after it.
     pub cursor: String,
     /// When the figures were read.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub as_of: Timestamp,
     /// Null unless a low-balance alert is set.

@@ -31,6 +31,7 @@ pub struct Event {
     /// Resumes the feed after the event on any node of the member. Opaque.
     pub cursor: String,
     /// When the member recorded the event.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub timestamp: Timestamp,
     /// The `type` and `data` fields.

@@ -74,6 +74,7 @@ pub struct NewPayment {
     /// The payment stays queued until this time, and reserves no funds meanwhile.
     #[serde(deserialize_with = "deserialize_timestamp")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub process_after: Option<Timestamp>,
     /// What happens if the payment is not funded when its turn comes.
@@ -83,6 +84,7 @@ pub struct NewPayment {
     /// or after `process_after`, whichever is later.
     #[serde(deserialize_with = "deserialize_timestamp")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
 }
@@ -167,9 +169,11 @@ pub struct Payment {
     pub statement: Option<u64>,
     /// The `settled_at` of that statement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub settled_at: Option<Timestamp>,
     /// When the member accepted the payment, or recovered it from its payee.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub accepted_at: Timestamp,
     /// What only the payer sees.
@@ -197,10 +201,12 @@ pub struct PrivateFields {
     pub priority: Priority,
     /// As submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub process_after: Option<Timestamp>,
     /// Present only if the payment is `queued`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     /// The amount less the available balance. Present only if that is positive and the payment is

@@ -146,6 +146,7 @@ pub struct ListedPayment {
     /// The position in the payer's chain. Null unless the payment is `pending`, `saved` or `settled`.
     pub sequence: Option<u64>,
     /// When the member recorded the payment as saved or failed; until then, when it accepted it.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub timestamp: Timestamp,
     /// Null unless the payment is `queued` or `pending`.
@@ -158,6 +159,7 @@ pub struct ListedPayment {
     pub statement: Option<u64>,
     /// The `settled_at` of that statement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub settled_at: Option<Timestamp>,
     /// What only the payer sees.

@@ -118,9 +118,11 @@ pub struct StatementSummary {
     #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
     pub currency: Currency,
     /// The `settled_at` of the previous statement. Null in the first.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub opened_at: Option<Timestamp>,
     /// The time of the block at `ledger_height`.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub settled_at: Timestamp,
     /// The ledger block in which the checkpoint matured.
@@ -228,6 +230,7 @@ pub struct StatementEntry<'a> {
     #[schema(value_type = String, pattern = "^(0|-?[1-9][0-9]*)$")]
     pub balance_minor: i128,
     /// When the member recorded the payment. Null unless the entry is one payment or withdrawal.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub saved_at: Option<Timestamp>,
     /// Only in the export of a day: the number of the statement that has the entry.

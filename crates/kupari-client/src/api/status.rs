@@ -122,6 +122,7 @@ pub struct NodeStatus {
     /// The age of that block, in whole block intervals.
     pub ledger_lag_blocks: u64,
     /// The end of the current settlement interval.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub next_settlement_at: Option<Timestamp>,
     /// The number of payers with saved payments that no checkpoint on the ledger covers yet.
@@ -187,9 +188,11 @@ pub struct MemberStatus {
     /// The number of pending payments.
     pub pending_count: u32,
     /// When the oldest queued payment was accepted.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub oldest_queued_at: Option<Timestamp>,
     /// When the oldest pending payment was accepted.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub oldest_pending_at: Option<Timestamp>,
     /// The number of payers whose saved payments are not all in the event feed yet.

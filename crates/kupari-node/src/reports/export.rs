@@ -6,8 +6,9 @@ mod camt;
 use std::io::{self, Write};
 
 use kupari_client::amount::{format_decimal, format_signed_decimal};
-use kupari_client::api::{StatementFormat, StatementSummary};
+use kupari_client::api::{StatementFormat, StatementSummary, Timestamp};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
+use kupari_client::time::format_timestamp;
 
 use super::statement::{EntryCounts, EntryId};
 use super::{IndexView, Period};
@@ -87,9 +88,10 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     output.write_all(BYTE_ORDER_MARK.as_bytes())?;
     let mut writer =
         csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
+    let format_time = |time: Timestamp| format_timestamp(time).to_string();
     let summary = &period.summary;
     let (number, currency) = (summary.number, summary.currency);
-    let create_balance_row = |kind, reference: String, balance: u128, time| {
+    let create_balance_row = |kind, reference: String, balance: u128, time: Option<Timestamp>| {
         (
             number,
             kind,
@@ -98,7 +100,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
             "",
             format_decimal(balance),
             "",
-            time,
+            time.map(format_time),
             [""; 4],
             currency,
         )
@@ -115,7 +117,10 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
             entry.reference.as_deref().map(escape_formulas),
             format_signed_decimal(entry.direction.apply_sign(entry.amount_minor)),
             format_signed_decimal(entry.balance_minor),
-            (entry.saved_at, entry.settled_at.unwrap_or(summary.settled_at)),
+            (
+                entry.saved_at.map(format_time),
+                format_time(entry.settled_at.unwrap_or(summary.settled_at)),
+            ),
             entry.details.list_fields().map(|(_, text)| escape_formulas(text)),
             currency,
         ))?)

@@ -54,7 +54,7 @@ define_tagged_enum! {
         /// Notes that the log of failed ids has those of data versions 2 and 3.
         FinishFailedIdImport = 121,
         /// Notes whether the leader knows the Unix time well enough to count default expiries from it.
-        SetClockSynchronized(bool) = 122,
+        SetClockSynchronized(bool) = 124,
     }
 }
 

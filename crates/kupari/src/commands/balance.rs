@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ] {
         println!("{name:<12}{amount:>20} {}", balance.currency);
     }
-    println!("as of {}, ledger block {}", balance.as_of, balance.ledger_height);
+    println!("as of {:.3}, ledger block {}", balance.as_of, balance.ledger_height);
     if let Some(alert) = balance.alert {
         println!(
             "the balance is {}: the alert starts below {} and ends at {}",

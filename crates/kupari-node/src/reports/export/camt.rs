@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{Direction, RemittanceDetails, StatementEntry, StatementSummary};
 use kupari_types::format_account_id;
+use kupari_client::time::format_timestamp;
 use quick_xml::escape::escape;
 
 use super::describe_closing;
@@ -51,6 +52,7 @@ pub(super) fn write_document(
 ) -> io::Result<()> {
     let summary = &period.summary;
     let StatementSummary { number, member, currency, settled_at, .. } = summary;
+    let created_at = format_timestamp(*settled_at);
     let network_prefix = hex::encode(&period.committee.network_id().0[..4]);
     let mut id = format!("{network_prefix}-{}-{}", period.member.0, period.first_number);
     if period.first_number != *number {
@@ -64,14 +66,14 @@ pub(super) fn write_document(
         output,
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
          <Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:camt.053.001.08\"><BkToCstmrStmt>\n\
-         <GrpHdr><MsgId>{id}</MsgId><CreDtTm>{settled_at}</CreDtTm></GrpHdr>\n\
+         <GrpHdr><MsgId>{id}</MsgId><CreDtTm>{created_at}</CreDtTm></GrpHdr>\n\
          <Stmt><Id>{id}</Id>{pagination}\
-         <ElctrncSeqNb>{number}</ElctrncSeqNb><CreDtTm>{settled_at}</CreDtTm>\n"
+         <ElctrncSeqNb>{number}</ElctrncSeqNb><CreDtTm>{created_at}</CreDtTm>\n"
     )?;
-    if let Some(opened_at) = summary.opened_at {
+    if let Some(opened_at) = summary.opened_at.map(format_timestamp) {
         writeln!(
             output,
-            "<FrToDt><FrDtTm>{opened_at}</FrDtTm><ToDtTm>{settled_at}</ToDtTm></FrToDt>"
+            "<FrToDt><FrDtTm>{opened_at}</FrDtTm><ToDtTm>{created_at}</ToDtTm></FrToDt>"
         )?;
     }
     let account_id = format_account_id(member);
@@ -150,7 +152,7 @@ fn write_entry(
         escape_text(short_id.unwrap_or("NOTPROVIDED"))
     )?;
     write_remittance(entry, output)?;
-    if let Some(saved_at) = entry.saved_at {
+    if let Some(saved_at) = entry.saved_at.map(format_timestamp) {
         write!(output, "<RltdDts><AccptncDtTm>{saved_at}</AccptncDtTm></RltdDts>")?;
     }
     // Importers would show `AddtlTxInf` or `AddtlNtryInf` instead of the reference.
