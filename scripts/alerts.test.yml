@@ -96,6 +96,36 @@ tests:
           - exp_labels: {job: kupari, severity: warning}
             exp_annotations: {summary: "The leader has changed more than 5 times in 15 minutes."}
 
+  - name: payments fail before the first scrape after an outage, and a node restarts before each term
+    interval: 1m
+    input_series:
+      - {series: 'kupari_expired_payments_total{job="kupari"}', values: 0x19 stale _x19 3x30}
+      - {series: 'kupari_last_expiry_timestamp_seconds{job="kupari"}', values: 0x19 stale _x19 2390x30}
+      - {series: 'kupari_refused_payments_total{job="kupari"}', values: 1x19 stale _x19 1x30}
+      - {series: 'kupari_last_refusal_timestamp_seconds{job="kupari"}', values: 1x19 stale _x19 1x9 2990x20}
+      - {series: 'kupari_leader_terms_total{job="kupari"}', values: 1x70}
+      - {series: 'kupari_last_leader_term_timestamp_seconds{job="kupari"}', values: 1x49 3000+60x20}
+    alert_rule_test:
+      - {alertname: KupariPaymentsExpired, eval_time: 39m}
+      - alertname: KupariPaymentsExpired
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "Payments expired in the queue, and will not be paid."}
+      - {alertname: KupariPaymentsExpired, eval_time: 57m}
+      - {alertname: KupariPaymentsRefused, eval_time: 41m}
+      - alertname: KupariPaymentsRefused
+        eval_time: 51m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "Payments were refused, and will not be paid."}
+      - {alertname: KupariLeaderFlapping, eval_time: 53m}
+      - alertname: KupariLeaderFlapping
+        eval_time: 57m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "The leader has changed more than 5 times in 15 minutes."}
+
   - name: 20 and then 60 of 300 members are absent
     interval: 1m
     input_series:

@@ -100,17 +100,29 @@ groups:
         annotations:
           summary: Payments are due, but the balance does not cover them.
       - alert: KupariPaymentsRefused
-        expr: max by (job) (increase(kupari_refused_payments_total[15m])) > 0
+        # increase() misses what precedes the first scrape after an outage. The timestamp shows that.
+        expr: >-
+          max by (job) (increase(kupari_refused_payments_total[15m])) > 0
+          or (max by (job) (max_over_time(kupari_last_refusal_timestamp_seconds[15m])) > 0
+          unless max by (job) (max_over_time(kupari_last_refusal_timestamp_seconds[15m]))
+          <= max by (job) (max_over_time(kupari_last_refusal_timestamp_seconds[2d] offset 15m)))
         labels: {severity: warning}
         annotations:
           summary: Payments were refused, and will not be paid.
       - alert: KupariPaymentsExpired
-        expr: max by (job) (increase(kupari_expired_payments_total[15m])) > 0
+        expr: >-
+          max by (job) (increase(kupari_expired_payments_total[15m])) > 0
+          or (max by (job) (max_over_time(kupari_last_expiry_timestamp_seconds[15m])) > 0
+          unless max by (job) (max_over_time(kupari_last_expiry_timestamp_seconds[15m]))
+          <= max by (job) (max_over_time(kupari_last_expiry_timestamp_seconds[2d] offset 15m)))
         labels: {severity: warning}
         annotations:
           summary: Payments expired in the queue, and will not be paid.
       - alert: KupariLeaderFlapping
-        expr: sum by (job) (increase(kupari_leader_terms_total[15m])) > 5
+        # The counter of a node that restarts before each term stays at 1.
+        expr: >-
+          sum by (job) (increase(kupari_leader_terms_total[15m])) > 5
+          or sum by (job) (changes((kupari_last_leader_term_timestamp_seconds > 0)[15m:15s])) > 5
         labels: {severity: warning}
         annotations:
           summary: The leader has changed more than 5 times in 15 minutes.

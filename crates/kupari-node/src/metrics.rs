@@ -7,10 +7,14 @@ use std::time::Duration;
 use kupari_protocol::api::Failure;
 use kupari_protocol::history::{HistoryBody, HistoryEntry};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 pub(crate) use self::traffic::TrafficMetrics;
+
+/// A replayed failure up to this age still sets its gauge, because no scrape may have seen it.
+const MAX_REPLAYED_FAILURE_AGE_MS: u64 = kupari_types::ledger::DAY_MS;
 
 /// Clones share their values.
 #[derive(Clone)]
@@ -20,6 +24,10 @@ pub(crate) struct CoreMetrics {
     refused_payments: Counter,
     expired_payments: Counter,
     pub leader_terms: Counter,
+    /// The Unix time of the latest of each. An increase before the first scrape of a counter is invisible.
+    last_refusal_seconds: Gauge,
+    last_expiry_seconds: Gauge,
+    pub last_leader_term_seconds: Gauge,
     pub traffic: TrafficMetrics,
 }
 
@@ -31,6 +39,9 @@ impl CoreMetrics {
             refused_payments: Counter::default(),
             expired_payments: Counter::default(),
             leader_terms: Counter::default(),
+            last_refusal_seconds: Gauge::default(),
+            last_expiry_seconds: Gauge::default(),
+            last_leader_term_seconds: Gauge::default(),
             traffic: TrafficMetrics::default(),
         }
     }
@@ -40,9 +51,11 @@ impl CoreMetrics {
     }
 
     /// Records the outgoing payments that finish in `entry`. All times are the leader's.
-    pub fn record_entry(&self, entry: &HistoryEntry) {
+    pub fn record_entry(&self, entry: &HistoryEntry, start_unix_ms: u64) {
+        // Older entries come from a replay of the log or from a sibling's history.
+        let is_new = entry.time_ms >= start_unix_ms;
         match &entry.body {
-            HistoryBody::Sent(batch) => {
+            HistoryBody::Sent(batch) if is_new => {
                 for payment in &batch.payments {
                     let process_after_ms = payment.request.options.process_after_ms.unwrap_or(0);
                     let due_ms = payment.accepted_at_ms.max(process_after_ms);
@@ -50,9 +63,16 @@ impl CoreMetrics {
                     self.finality.observe(duration.as_secs_f64());
                 }
             }
-            HistoryBody::Failed(_, Failure::Expired) => _ = self.expired_payments.inc(),
-            HistoryBody::Failed(_, failure) if *failure != Failure::Cancelled => {
-                _ = self.refused_payments.inc()
+            HistoryBody::Failed(_, failure) => {
+                let (counter, gauge) = match failure {
+                    Failure::Cancelled => return,
+                    Failure::Expired => (&self.expired_payments, &self.last_expiry_seconds),
+                    _ => (&self.refused_payments, &self.last_refusal_seconds),
+                };
+                counter.inc_by(is_new.into());
+                if entry.time_ms >= start_unix_ms.saturating_sub(MAX_REPLAYED_FAILURE_AGE_MS) {
+                    gauge.set((entry.time_ms / 1_000) as i64);
+                }
             }
             _ => {}
         }
@@ -66,6 +86,14 @@ impl CoreMetrics {
             ("leader_terms", "How often this node has become the leader", &self.leader_terms),
         ] {
             registry.register(name, description, counter.clone());
+        }
+        for (name, gauge) in [
+            ("refusal", &self.last_refusal_seconds),
+            ("expiry", &self.last_expiry_seconds),
+            ("leader_term", &self.last_leader_term_seconds),
+        ] {
+            let description = "Unix time of the latest such event, or 0";
+            registry.register(format!("last_{name}_timestamp_seconds"), description, gauge.clone());
         }
         registry.register(
             "disk_sync_duration_seconds",

@@ -196,5 +196,11 @@ async fn metrics_count_failed_and_unfunded_payments_and_leaders() {
     wait_for_samples(&["waiting_for_funds 1"]).await;
     client.call(|node| node.cancel_payment("unfunded")).await.unwrap();
     let samples = ["waiting_for_funds 0", "refused_payments_total 1", "expired_payments_total 1"];
-    assert!(!wait_for_samples(&samples).await.contains("leader_terms_total 0"));
+    let metrics = wait_for_samples(&samples).await;
+    assert!(!metrics.contains("leader_terms_total 0"));
+    for name in ["refusal", "expiry", "leader_term"] {
+        let (_, value) =
+            metrics.split_once(&format!("\nkupari_last_{name}_timestamp_seconds ")).unwrap();
+        assert!(!value.starts_with('0'), "{name}");
+    }
 }
