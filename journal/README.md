@@ -24,6 +24,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The migration to headers with rows and ancestors](decisions/format-migration.md)
 - [Header format 3](decisions/header-format-3.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
+- [An interval clock replaces the median of three](decisions/interval-clock.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
 - [A synchronous mirror for the ledger](decisions/ledger-mirror.md)
@@ -117,8 +118,8 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 ## Bugs: clocks
 
 - [Delayed clock samples paid a payment after its expiry](bugs/clocks/delayed-clock-samples-pay-late.md)
-- [A fast clock holds a funded payment until it expires during a ledger outage (open)](bugs/clocks/fast-clock-holds-funded-payment.md)
-- [A node's fast clock dates payments against its only peer and the ledger (open)](bugs/clocks/fast-clock-outvotes-single-peer.md)
+- [A fast clock holds a funded payment until it expires during a ledger outage](bugs/clocks/fast-clock-holds-funded-payment.md)
+- [A node's fast clock dates payments against its only peer and the ledger](bugs/clocks/fast-clock-outvotes-single-peer.md)
 - [One fast clock postponed the default expiry](bugs/clocks/fast-clock-postpones-default-expiry.md)
 - [A scheduled payment reserved the balance after a start with a fast clock](bugs/clocks/fast-clock-reserves-scheduled-funds.md)
 - [The ledger's clock alone dated statements](bugs/clocks/ledger-clock-dates-statements.md)
@@ -126,12 +127,12 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Wall clocks decided how many reports a repeated seal needs](bugs/clocks/restore-trusts-wall-clocks.md)
 - [A single peer's fast clock outvoted the node and the ledger](bugs/clocks/single-peer-clock-outvotes-ledger.md)
 - [One slow clock paid an expired payment after a ledger outage](bugs/clocks/slow-clock-pays-expired-payment.md)
-- [A slow leader without another time source shortens the default expiry (open)](bugs/clocks/slow-leader-shortens-default-expiry.md)
-- [A slow member sets a restarted ledger's time, and pays an expired payment (open)](bugs/clocks/slow-member-sets-ledger-time.md)
-- [Another member's slow clock stops a scheduled payment during a ledger outage (open)](bugs/clocks/slow-member-stops-scheduled-payment.md)
+- [A slow leader without another time source shortens the default expiry](bugs/clocks/slow-leader-shortens-default-expiry.md)
+- [A slow member sets a restarted ledger's time, and pays an expired payment](bugs/clocks/slow-member-sets-ledger-time.md)
+- [Another member's slow clock stops a scheduled payment during a ledger outage](bugs/clocks/slow-member-stops-scheduled-payment.md)
 - [A suspended machine took an old view of the ledger for fresh](bugs/clocks/suspension-hides-view-age.md)
 - [Wall clocks decided whether a ledger view was fresh](bugs/clocks/wall-clock-view-age.md)
-- [A wrong clock dates `member.rolled_back` (open)](bugs/clocks/wrong-clock-dates-rollback.md)
+- [A wrong clock dates `member.rolled_back`](bugs/clocks/wrong-clock-dates-rollback.md)
 
 ## Bugs: console
 
@@ -223,7 +224,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A restarted ledger could publish a state that was not durable](bugs/ledger/ledger-publishes-unsynced-state.md)
 - [Restarts of a ledger with a fast clock shortened its windows](bugs/ledger/ledger-restarts-shorten-windows.md)
 - [A member that had missed a block could not get it from peers](bugs/ledger/missed-block-stops-payments.md)
-- [An old first block and delayed clock samples pay a payment after its expiry (open)](bugs/ledger/old-block-and-delayed-samples-pay-late.md)
+- [An old first block and delayed clock samples pay a payment after its expiry](bugs/ledger/old-block-and-delayed-samples-pay-late.md)
 - [A ledger that had lost blocks ended an abstention](bugs/ledger/old-ledger-ends-abstention.md)
 - [A pair stayed without a leader for want of the ledger](bugs/ledger/pair-waits-for-ledger.md)
 - [A view did not list pending deposits](bugs/ledger/pending-deposits-missing-from-view.md)

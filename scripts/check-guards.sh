@@ -125,8 +125,9 @@ check_guard receipt-gap $protocol/feed/backfill/pages.rs \
     'gap: state.get_gap(direction, peer)' 'gap: None'
 check_guard repeated-details $protocol/feed/backfill/late_details.rs \
     '&& !has_remittances(committed.history, header)?' ''
-check_guard median-clock $protocol/step/wall_clock.rs \
-    'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
+check_guard interval-clock $protocol/step/interval_clock.rs \
+    'self.start_tally.as_ref().unwrap_or(&self.tally).get_interval(now)' \
+    'TimeInterval { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
 check_guard missing-range $protocol/chain/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
 check_guard cursor-checksum $protocol/history/events.rs \

@@ -1,5 +1,7 @@
 # The clock by which payments become due and expire
 
+The [interval clock](interval-clock.md) has replaced this design.
+
 ## Problem
 
 The leader's clock alone decided both. Two seconds at +30 days paid a payment that was due in 29 days, and expired another.

@@ -88,7 +88,8 @@ pub async fn execute_run(
     }
     let members = client.call(NodeClient::list_members).await?;
     let create_validator = || Validator::new(&payer, currency, members.clone(), template.clone());
-    let is_interactive = !args.yes && !args.dry_run && io::stdin().is_terminal();
+    let is_interactive =
+        !args.yes && !args.dry_run && std::io::IsTerminal::is_terminal(&std::io::stdin());
     let (validator, unsaved_profile) =
         input::validate_file(&text, create_validator, args.profile.as_deref(), is_interactive)
             .with_context(|| path.display().to_string())?;

@@ -1,5 +1,7 @@
 # Delayed clock samples paid a payment after its expiry
 
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
+
 **Found by** a model that tested the fix of [the postponed default expiry](fast-clock-postpones-default-expiry.md), which caused it.
 
 **How it showed.** A node started during a ledger outage, and was paused for 3.8 s while its peers broadcast their clocks.

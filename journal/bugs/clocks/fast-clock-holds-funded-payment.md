@@ -1,4 +1,6 @@
-# A fast clock holds a funded payment until it expires during a ledger outage (open)
+# A fast clock holds a funded payment until it expires during a ledger outage
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the fix of [delayed clock samples](delayed-clock-samples-pay-late.md). It is the stated cost of that fix.
 

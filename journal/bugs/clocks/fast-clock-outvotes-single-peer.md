@@ -1,4 +1,6 @@
-# A node's fast clock dates payments against its only peer and the ledger (open)
+# A node's fast clock dates payments against its only peer and the ledger
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the fix of [a single peer's fast clock](single-peer-clock-outvotes-ledger.md), which caused it.
 

@@ -1,5 +1,7 @@
 # One fast clock postponed the default expiry
 
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
+
 **Found by** a model that tested the queue.
 
 **How it showed.** A node started 30 days ahead during a ledger outage. An unfunded payment got that `accepted_at`, and was paid after 48 hours.

@@ -1,5 +1,7 @@
 # Another member's fast clock stopped a payer during a ledger outage
 
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
+
 **Found by** a model that tested the queue.
 
 **How it showed.** Of four members, one was down and one was two days ahead. A third restarted during a ledger outage, and its funded payments stayed `queued`.

@@ -1,5 +1,7 @@
 # A single peer's fast clock outvoted the node and the ledger
 
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
+
 **Found by** a model that tested the fix of [the slow clock](slow-clock-pays-expired-payment.md), which caused it.
 
 **How it showed.** Of three members, one was down and one was two days ahead. The third restarted. Until its fourth block,

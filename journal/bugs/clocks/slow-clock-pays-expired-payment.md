@@ -1,5 +1,7 @@
 # One slow clock paid an expired payment after a ledger outage
 
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
+
 **Found by** a model that tested the queue.
 
 **How it showed.** A node started an hour behind during a ledger outage. When the ledger returned, it paid a payment 12 s after its `expires_at`.

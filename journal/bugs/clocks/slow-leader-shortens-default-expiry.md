@@ -1,4 +1,6 @@
-# A slow leader without another time source shortens the default expiry (open)
+# A slow leader without another time source shortens the default expiry
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the queue.
 

@@ -1,4 +1,6 @@
-# A slow member sets a restarted ledger's time, and pays an expired payment (open)
+# A slow member sets a restarted ledger's time, and pays an expired payment
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the fix of [the slow clock](slow-clock-pays-expired-payment.md).
 

@@ -1,4 +1,6 @@
-# Another member's slow clock stops a scheduled payment during a ledger outage (open)
+# Another member's slow clock stops a scheduled payment during a ledger outage
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the fix of [the same case with a fast clock](other-members-clock-stops-payer.md).
 

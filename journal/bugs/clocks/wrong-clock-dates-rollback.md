@@ -1,4 +1,6 @@
-# A wrong clock dates `member.rolled_back` (open)
+# A wrong clock dates `member.rolled_back`
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that checked clients' histories, which saw it once. Another reproduced it on real processes.
 

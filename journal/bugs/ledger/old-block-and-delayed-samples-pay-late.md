@@ -1,4 +1,6 @@
-# An old first block and delayed clock samples pay a payment after its expiry (open)
+# An old first block and delayed clock samples pay a payment after its expiry
+
+The [interval clock](../../decisions/interval-clock.md) has since replaced this mechanism, with its limits and most of its scenarios.
 
 **Found by** a model that tested the fix of [the same case during a ledger outage](../clocks/delayed-clock-samples-pay-late.md). It predates that fix.
 

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """One fast clock keeps a funded payment from being paid during a ledger outage, although every member is connected.
 
 Member 0 restarts one hour ahead, and accepts a payment that expires in 10 s.

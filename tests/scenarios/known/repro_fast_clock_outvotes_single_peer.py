@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A node with a single peer dates payments by its own fast clock, although that peer and the ledger are correct.
 
 Of three members, one is down. Member 0 restarts 20 s ahead while the ledger runs.

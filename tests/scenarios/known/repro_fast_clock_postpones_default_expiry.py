@@ -1,5 +1,5 @@
 # fixed:
-# open: --member-down
+# fixed: --member-down
 """One fast clock dates a payment during a ledger outage, so the payment outlives its default expiry of 24 h.
 
 Member 0 starts 30 days ahead and reaches every member. It accepts an unfunded payment. Its clock is then corrected,

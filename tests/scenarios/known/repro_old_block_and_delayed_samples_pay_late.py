@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A restarted node pays a payment after its expiry if its first block is old and its first clock samples are delayed.
 
 Every clock is correct, and the ledger runs throughout. Member 0 restarts 7 s after a block,

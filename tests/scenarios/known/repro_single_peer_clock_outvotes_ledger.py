@@ -1,5 +1,5 @@
 # fixed:
-# open: --short-window
+# fixed: --short-window
 """In a network of two or three members, one member's fast clock outvotes both the payer's clock and the ledger's.
 
 Member 1 is two days ahead, member 2 (if any) is down, and member 0 restarts. The ledger runs throughout.

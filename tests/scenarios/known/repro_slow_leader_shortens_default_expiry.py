@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """One member's slow clock shortens the default expiry after a failover during a partition and a ledger outage.
 
 The followers of member 0 restart two days behind, and one takes over. It dates a new payment with the time of the

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """One slow clock still pays an expired payment if its member is the first to reach a restarted ledger.
 
 As repro_slow_clock_pays_expired_payment.py, but the other members' route to the ledger stays down.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """One member's slow clock stops the scheduled payments of a member whose clock is correct, until they expire.
 
 As repro_other_members_clock_stops_payer.py, but member 1 is two days behind, and the payment has a `process_after`.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """With two wrong clocks, a payment that is due in a day is paid now.
 
 Needs faketime. The payer's node and the ledger restart with clocks that are 25 hours ahead, and no other member reaches the ledger.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A restored node whose clock is an hour ahead dates `member.rolled_back` by that clock.
 
 The ledger and all other members are reachable and have the right time. `--control` leaves the node's clock right.

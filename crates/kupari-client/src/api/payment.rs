@@ -204,7 +204,7 @@ pub struct PrivateFields {
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub process_after: Option<Timestamp>,
-    /// Present only if the payment is `queued`.
+    /// Present only if the payment is `queued`. A default is absent until the member knows the time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]

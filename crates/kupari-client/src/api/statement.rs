@@ -240,6 +240,7 @@ pub struct StatementEntry<'a> {
     /// Only in the export of a day: the `settled_at` of that statement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime, nullable = false)]
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
     pub settled_at: Option<Timestamp>,
 }
 

@@ -11,7 +11,7 @@ use super::gate::{Action, Gate};
 use super::interval_clock::IntervalClock;
 use super::peers::Peers;
 use crate::api::{RequestError, Response};
-use crate::history::record::HistoryRecord;
+use crate::history::HistoryRecord;
 use crate::message::PeerMessage;
 use crate::node_io::Origin;
 use crate::payments::id_registry::IdRegistry;

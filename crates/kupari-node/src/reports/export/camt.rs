@@ -9,8 +9,8 @@ use std::io::{self, Write};
 
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{Direction, RemittanceDetails, StatementEntry, StatementSummary};
-use kupari_types::format_account_id;
 use kupari_client::time::format_timestamp;
+use kupari_types::format_account_id;
 use quick_xml::escape::escape;
 
 use super::describe_closing;
