@@ -12,6 +12,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The clock by which payments become due and expire](decisions/clocks.md)
 - [Column profiles](decisions/column-profiles.md)
 - [Changing the committee](decisions/committee-handover.md)
+- [The issuer signs the genesis, which sets a minimum bond and forbids the old header formats](decisions/confirmed-genesis.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
 - [Seals that members demand to end a handover](decisions/demanded-seals.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)

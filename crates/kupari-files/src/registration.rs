@@ -36,6 +36,8 @@ pub struct NetworkTerms {
     pub ledger_key: PublicKey,
     /// The key that credits wallets. With `None` it is `ledger_key`.
     pub issuer_key: Option<PublicKey>,
+    /// The lower bound of every bond. `None` reproduces a network of the legacy version.
+    pub min_bond_minor: Option<u64>,
     /// Ledger timing.
     pub parameters: Parameters,
 }
@@ -76,11 +78,12 @@ pub fn find_currency_symbol(currency: Currency) -> Option<String> {
 }
 
 /// Verifies `registrations` and orders them by name, so their input order does not matter. A
-/// trailing number is compared by its length first, so `bank-2` precedes `bank-10`.
+/// trailing number is compared by its length first, so `bank-2` precedes `bank-10`. The genesis
+/// still needs [`Genesis::confirm`].
 pub fn assemble_network(
     terms: NetworkTerms,
     mut registrations: Vec<Registration>,
-) -> Result<(Committee, AddressBook)> {
+) -> Result<(Genesis, AddressBook)> {
     registrations.sort_by_cached_key(|registration| {
         let name = &registration.member.name;
         (
@@ -106,19 +109,24 @@ pub fn assemble_network(
         address_book.0.insert(name.clone(), registration.addresses);
         members.push(registration.member);
     }
-    let NetworkTerms { name, currency, ledger_key, issuer_key, parameters } = terms;
-    let format_version = Genesis::FORMAT_VERSION;
-    let committee = Committee::new(Genesis {
+    let NetworkTerms { name, currency, ledger_key, issuer_key, min_bond_minor, parameters } = terms;
+    let format_version = match min_bond_minor {
+        Some(_) => Genesis::FORMAT_VERSION,
+        None => Genesis::LEGACY_FORMAT_VERSION,
+    };
+    let committee = Committee::from_unconfirmed(Genesis {
         format_version,
         name,
         currency,
         ledger_key,
         issuer_key,
+        issuer_signature: None,
+        min_bond_minor,
         parameters,
         members,
     })?;
     address_book.clone().into_member_order(&committee)?;
-    Ok((committee, address_book))
+    Ok((committee.genesis().clone(), address_book))
 }
 
 #[cfg(test)]
@@ -136,7 +144,10 @@ mod tests {
             Registration::sign(keys, name.clone(), member, vec![address])
         });
         let registrations = registrations.collect();
-        (NetworkTerms { name, currency, ledger_key, issuer_key: None, parameters }, registrations)
+        let (issuer_key, min_bond_minor) = (None, Some(TestNetwork::BOND));
+        let terms =
+            NetworkTerms { name, currency, ledger_key, issuer_key, min_bond_minor, parameters };
+        (terms, registrations)
     }
 
     #[test]
@@ -155,18 +166,18 @@ mod tests {
     }
 
     fn get_error(terms: NetworkTerms, registrations: Vec<Registration>) -> String {
-        assemble_network(terms, registrations).err().expect("assembly fails").to_string()
+        assemble_network(terms, registrations).unwrap_err().to_string()
     }
 
     #[test]
     fn order_of_registrations_does_not_change_the_result() {
         let (terms, mut registrations) = create_inputs();
         let forward = assemble_network(terms.clone(), registrations.clone()).unwrap();
-        let names = forward.0.genesis().members.iter().map(|member| member.name.clone());
+        let names = forward.0.members.iter().map(|member| member.name.clone());
         assert!(names.eq((0..12).map(|index| format!("member-{index}"))));
         registrations.reverse();
         let backward = assemble_network(terms, registrations).unwrap();
-        assert_eq!((forward.0.genesis(), forward.1), (backward.0.genesis(), backward.1));
+        assert_eq!(forward, backward);
     }
 
     #[test]

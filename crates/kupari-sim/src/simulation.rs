@@ -90,11 +90,14 @@ pub fn run_simulation(config: Config) -> Result<Report, Violation> {
 pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
     let members = (0..).map(MemberId).zip(&config.members);
     let genesis = Genesis {
-        format_version: Genesis::FORMAT_VERSION,
+        // The network id ranks aggregators and relays, so recorded seeds depend on this version.
+        format_version: Genesis::LEGACY_FORMAT_VERSION,
         name: format!("simulation-{}", config.seed),
         currency: Currency::DEFAULT,
         ledger_key: get_ledger_keys().get_public_key(),
         issuer_key: None,
+        issuer_signature: None,
+        min_bond_minor: None,
         parameters: config.parameters,
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),
     };

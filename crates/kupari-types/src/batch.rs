@@ -73,17 +73,18 @@ impl Batch {
         header.is_version_1() || self.payments.iter_payee(header.payer).next().is_none()
     }
 
-    /// Returns whether each of `batches` is signed by its payer, in one batch verification.
+    /// Returns whether each of `batches` passes [`SignedHeader::verify`], in one batch verification.
     pub fn verify_signatures<'a>(
         committee: &Committee,
         batches: impl IntoIterator<Item = &'a Self>,
     ) -> bool {
         let create_item = |batch: &Self| {
             let message = Header::get_signed_message(committee, &batch.digest);
-            (batch.header().payer, message, batch.signed.signature)
+            let is_allowed = committee.genesis().allows_header_format(batch.header());
+            is_allowed.then_some((batch.header().payer, message, batch.signed.signature))
         };
-        let items: Vec<_> = batches.into_iter().map(create_item).collect();
-        committee.verifier().verify_signatures(&items)
+        let items: Option<Vec<_>> = batches.into_iter().map(create_item).collect();
+        items.is_some_and(|items| committee.verifier().verify_signatures(&items))
     }
 
     /// Checks that the payments are the ones that the header commits to.

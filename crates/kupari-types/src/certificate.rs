@@ -66,6 +66,8 @@ pub enum CertificateError {
     NotInBundle,
     #[error("payer's signature of the header is invalid")]
     InvalidPayerSignature,
+    #[error("header has version 1 or the sorted remittance layout, which this network forbids")]
+    LegacyHeaderFormat,
 }
 
 impl Certificate {
@@ -297,8 +299,16 @@ impl CertificateVerifier {
 
     /// Checks that a quorum endorsed the header.
     pub fn verify_header(&mut self, certified: &CertifiedHeader) -> Result<(), CertificateError> {
-        certified.check_inclusion()?;
+        self.check_header(certified)?;
         self.verify_certificate(&certified.certificate)
+    }
+
+    /// Checks the header's format and its inclusion in the bundle, and returns its digest.
+    fn check_header(&self, certified: &CertifiedHeader) -> Result<Digest, CertificateError> {
+        if !self.committee.genesis().allows_header_format(&certified.header) {
+            return Err(CertificateError::LegacyHeaderFormat);
+        }
+        certified.check_inclusion()
     }
 
     /// Checks that a quorum endorsed the header, and that the payer's signature is valid.
@@ -313,7 +323,7 @@ impl CertificateVerifier {
         let (mut items, mut certificates) = (Vec::new(), Vec::new());
         for (certified, signature) in headers {
             let message =
-                Header::get_signed_message(&self.committee, &certified.check_inclusion()?);
+                Header::get_signed_message(&self.committee, &self.check_header(certified)?);
             match certified.certificate.ledger_signature {
                 None if !certified.header.is_seal() => {
                     items.push((certified.header.payer, message, signature));

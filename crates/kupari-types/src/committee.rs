@@ -94,15 +94,28 @@ pub struct Committee {
 }
 
 impl Committee {
-    /// Validates `genesis`, including its keys.
+    /// Validates `genesis`, including its keys and the issuer's signature.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
-        let committee = Self::from_verified_keys(genesis)?;
+        let committee = Self::from_unconfirmed(genesis)?;
+        committee.genesis.verify_confirmation()?;
+        Ok(committee)
+    }
+
+    /// Like [`Committee::new`], but ignores the issuer's signature. For founding a network only.
+    pub fn from_unconfirmed(genesis: Genesis) -> Result<Self, GenesisError> {
+        let committee = Self::decode_keys(genesis)?;
         committee.genesis.verify_keys()?;
         Ok(committee)
     }
 
     /// Like [`Committee::new`], for a file whose network id passed [`Genesis::verify_keys`] before.
     pub fn from_verified_keys(genesis: Genesis) -> Result<Self, GenesisError> {
+        let committee = Self::decode_keys(genesis)?;
+        committee.genesis.verify_confirmation()?;
+        Ok(committee)
+    }
+
+    fn decode_keys(genesis: Genesis) -> Result<Self, GenesisError> {
         let keys = PublicKeys::decode(&genesis.members)?;
         Self::with_verifier(genesis, Box::new(keys))
     }

@@ -5,8 +5,10 @@ use std::collections::HashSet;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{Endorsement, EndorsementKey, PublicKey, verify_member_keys};
-use crate::{Currency, Digest, Domain};
+use crate::crypto::{
+    Endorsement, EndorsementKey, PublicKey, Signature, Signer, verify_member_keys,
+};
+use crate::{Currency, Digest, Domain, Header, RemittanceLayout};
 
 /// The largest supported committee.
 pub const MAX_MEMBER_COUNT: usize = 1024;
@@ -29,6 +31,14 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub issuer_key: Option<PublicKey>,
+    /// The issuer's [confirmation](Self::confirm) of all other fields. Version 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub issuer_signature: Option<Signature>,
+    /// The lower bound of every member's `bond_minor`. Version 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub min_bond_minor: Option<u64>,
     /// Ledger timing.
     pub parameters: Parameters,
     /// The members. A member's index in this list is its [`MemberId`](crate::MemberId).
@@ -71,7 +81,7 @@ pub struct MemberRecord {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
-    #[error("format_version is {0}, but this program supports only {v}", v = Genesis::FORMAT_VERSION)]
+    #[error("format_version is {0}, but this program supports only 1 to {v}", v = Genesis::FORMAT_VERSION)]
     UnsupportedVersion(u32),
     #[error("members has {0} entries, but must have 1 to {MAX_MEMBER_COUNT}")]
     MemberCount(usize),
@@ -94,23 +104,72 @@ pub enum GenesisError {
         "issuer_key is a member's signing_key, or has small order so that anyone can sign for it"
     )]
     InvalidIssuerKey,
+    #[error("format_version 1 has neither min_bond_minor nor issuer_signature")]
+    UnsupportedField,
+    #[error("min_bond_minor must be present and greater than 0")]
+    MissingMinBond,
+    #[error("member {member:?} has bond_minor {bond_minor}, below min_bond_minor {min_bond_minor}")]
+    InsufficientBond { member: String, bond_minor: u64, min_bond_minor: u64 },
+    #[error(
+        "issuer_signature is missing: the issuer must confirm the opening deposits and bonds with \
+         kupari genesis confirm"
+    )]
+    Unconfirmed,
+    #[error("issuer_signature is not the issuer's signature of these members, amounts and terms")]
+    InvalidIssuerSignature,
 }
 
 impl Genesis {
-    /// The version of every signed format. It is part of the network id.
-    pub const FORMAT_VERSION: u32 = 1;
+    /// The version of a new network. It is part of the network id, so a network keeps its version.
+    pub const FORMAT_VERSION: u32 = 2;
+    /// The version without a minimum bond and an issuer's signature, which allows every header format.
+    pub const LEGACY_FORMAT_VERSION: u32 = 1;
     /// The payee name of a withdrawal. No member may use it.
     pub const LEDGER_NAME: &str = "ledger";
     /// The name of every devnet, and of no other network.
     pub const DEVNET_NAME: &str = "devnet";
 
-    /// Returns the hash of this file, which every signature covers. `issuer_key` is appended only
-    /// if present, so the id of a file without it stays the same.
+    /// Returns the hash of every field but `issuer_signature`. Every signature covers it.
     pub fn compute_network_id(&self) -> Digest {
-        match self.issuer_key {
-            None => Digest::compute(Domain::Genesis, self),
-            Some(issuer_key) => Digest::compute(Domain::Genesis, &(self, issuer_key)),
+        match (self.is_legacy(), self.issuer_key) {
+            (true, None) => Digest::compute(Domain::Genesis, self),
+            (true, Some(key)) => Digest::compute(Domain::Genesis, &(self, key)),
+            (false, key) => Digest::compute(Domain::Genesis, &(self, key, self.min_bond_minor)),
         }
+    }
+
+    /// Returns whether `format_version` is [`Self::LEGACY_FORMAT_VERSION`].
+    pub fn is_legacy(&self) -> bool {
+        self.format_version == Self::LEGACY_FORMAT_VERSION
+    }
+
+    /// Returns whether this network allows the format of `header`. No signature or certificate of
+    /// another header is valid. The sorted layout admits two receipts for one payment, and a chain
+    /// of version 1 headers has no other layout.
+    pub fn allows_header_format(&self, header: &Header) -> bool {
+        let is_sorted = header.get_remittance_layout() == Some(RemittanceLayout::Sorted);
+        self.is_legacy() || !(is_sorted || header.is_version_1())
+    }
+
+    /// Sets and returns `issuer_signature`, by which `issuer` states that it holds the funds for every
+    /// opening deposit and bond.
+    pub fn confirm(&mut self, issuer: &dyn Signer) -> Signature {
+        *self.issuer_signature.insert(issuer.sign(&self.compute_confirmation_message()))
+    }
+
+    /// Checks `issuer_signature`, unless this is a legacy network.
+    pub fn verify_confirmation(&self) -> Result<(), GenesisError> {
+        if self.is_legacy() {
+            return Ok(());
+        }
+        let signature = self.issuer_signature.ok_or(GenesisError::Unconfirmed)?;
+        let is_valid =
+            self.get_issuer_key().verify(&self.compute_confirmation_message(), &signature);
+        is_valid.then_some(()).ok_or(GenesisError::InvalidIssuerSignature)
+    }
+
+    fn compute_confirmation_message(&self) -> Digest {
+        Digest::compute(Domain::GenesisConfirmation, &self.compute_network_id())
     }
 
     /// Returns the key that credits wallets.
@@ -143,11 +202,15 @@ impl Genesis {
         self.members.iter().try_for_each(verify_member_keys)
     }
 
-    /// Checks everything but the keys.
+    /// Checks everything but the keys and `issuer_signature`.
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
-        if self.format_version != Self::FORMAT_VERSION {
-            return Err(GenesisError::UnsupportedVersion(self.format_version));
-        }
+        let min_bond_minor = match (self.format_version, self.min_bond_minor) {
+            (Self::LEGACY_FORMAT_VERSION, None) if self.issuer_signature.is_none() => 0,
+            (Self::LEGACY_FORMAT_VERSION, _) => return Err(GenesisError::UnsupportedField),
+            (Self::FORMAT_VERSION, Some(min_bond_minor @ 1..)) => min_bond_minor,
+            (Self::FORMAT_VERSION, _) => return Err(GenesisError::MissingMinBond),
+            (version, _) => return Err(GenesisError::UnsupportedVersion(version)),
+        };
         if !(1..=MAX_MEMBER_COUNT).contains(&self.members.len()) {
             return Err(GenesisError::MemberCount(self.members.len()));
         }
@@ -170,6 +233,10 @@ impl Genesis {
                 && keys.insert(&member.endorsement_key.0))
             {
                 return Err(GenesisError::Duplicate { member: member.name.clone() });
+            }
+            if member.bond_minor < min_bond_minor {
+                let (member, bond_minor) = (member.name.clone(), member.bond_minor);
+                return Err(GenesisError::InsufficientBond { member, bond_minor, min_bond_minor });
             }
         }
         Ok(())

@@ -161,9 +161,14 @@ impl Header {
 }
 
 impl SignedHeader {
-    /// Returns whether the signature is the payer's.
+    /// Returns whether the signature is the payer's, and the network allows the header's format.
     pub fn verify(&self, committee: &Committee) -> bool {
         let message = Header::get_signed_message(committee, &self.header.compute_digest());
-        committee.verifier().verify_signatures(&[(self.header.payer, message, self.signature)])
+        committee.genesis().allows_header_format(&self.header)
+            && committee.verifier().verify_signatures(&[(
+                self.header.payer,
+                message,
+                self.signature,
+            )])
     }
 }

@@ -11,6 +11,7 @@ mod interruption;
 mod ledger_session;
 mod logging;
 mod payment_run;
+mod prompt;
 mod sibling_probe;
 
 use std::process::ExitCode;

@@ -7,7 +7,6 @@ mod results;
 mod rollback;
 mod submit;
 
-use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -212,11 +211,7 @@ fn print_messages(severity: &str, messages: &[String]) {
 }
 
 fn confirm_run() -> Result<()> {
-    ensure!(io::stdin().is_terminal(), "standard input is not a terminal; pass --yes to pay");
-    eprint!("Payments cannot be reversed. Pay? [y/N] ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    let is_confirmed = matches!(answer.trim().to_lowercase().as_str(), "y" | "yes");
+    let is_confirmed = crate::prompt::ask_confirmation("Payments cannot be reversed. Pay?", "pay")?;
     ensure!(is_confirmed, "not confirmed; nothing was submitted");
     Ok(())
 }

@@ -17,11 +17,11 @@ first header of each payer that it locks in this release, and one further if tha
 network none. A payee also rejects the import of a receipt whose texts differ from those in its history.
 
 What remains: a receipt from before the upgrade cannot be made unique. And a seal executes a batch in the old layout that its payer submits to the ledger, because
-the ledger cannot tell it from one that was certified before the upgrade (`review/sealed_batch_has_two_receipts`).
+the ledger cannot tell it from one that was certified before the upgrade (`review/sealed_batch_has_two_receipts --legacy-genesis`).
 
 On an upgraded network the ledger must execute such a batch: its certificate may be hidden, and a quorum of reports may include only one honest endorser, who looks like the
-payer's accomplice. A verifier that refused its remittances would take the ids from an honest payer's batch in flight. A new network could forbid the layout
-with a new `format_version` in its genesis file. That was not built: `kupari genesis assemble` must keep reproducing the file of an existing network.
+payer's accomplice. A verifier that refused its remittances would take the ids from an honest payer's batch in flight. A new network forbids the layout
+by [its genesis version](../../decisions/confirmed-genesis.md).
 
 A stricter verifier was tried too. In the old layout an honest leaf's index is the number of lower payees, which a receipt shows if it has the batch's first chunk. Requiring
 that passes the scenario. But after 32 payments to a lower payee, a unit test again verified two leaves. Refusing every receipt without the first chunk also refused

@@ -1,8 +1,10 @@
+# fixed:
+# fixed: --current-genesis
 """An honest member must not endorse two different payments of one payer at one sequence number.
 
-On a new network, Byzantine member 3 opens its chain in the header format of release 0.1.0. Member 0 endorses a payment at sequence 1,
+With genesis version 1, Byzantine member 3 opens its chain in the header format of release 0.1.0. Member 0 endorses a payment at sequence 1,
 the others certify a skip that uses no sequence number, and member 0 is asked to endorse another payment at sequence 1.
-With --control, the headers have the current format.
+With --control, the headers have the current format. With --current-genesis, no member may endorse even the first header.
 """
 
 import sys
@@ -14,7 +16,8 @@ PAYER = 3
 
 
 def reproduce_fault():
-    with ByzantineCluster(4, 1, ["--block-interval", "1s"]) as cluster:
+    has_legacy_genesis = "--current-genesis" not in sys.argv
+    with ByzantineCluster(4, 1, ["--block-interval", "1s"], has_legacy_genesis) as cluster:
 
         def request_endorsements(parent, payments, endorsers, is_version_1=not IS_CONTROL):
             """Returns the handle of the new batch, or None unless all `endorsers` endorse it within 30 s."""
@@ -27,6 +30,10 @@ def reproduce_fault():
                 require_value("did not answer" in str(error), str(error))
                 return None
             return batch
+
+        if not has_legacy_genesis:
+            skip = request_endorsements(None, [], [1])
+            return None if skip is None else "member 1 endorsed the first skip"
 
         # A member endorses payments in the old format only as its first two locks of a payer.
         head = request_endorsements(None, [], [1, 2])

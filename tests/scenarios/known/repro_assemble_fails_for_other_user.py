@@ -9,18 +9,10 @@ import os
 from support.restore import *
 
 
-class RecordingNetwork(Network):
-    """Keeps the arguments of the latest command, which is `genesis assemble` after the constructor."""
-
-    def require_command(self, *arguments: str) -> str:
-        self.last_arguments = arguments
-        return super().require_command(*arguments)
-
-
 def reproduce_bug() -> str | None:
-    network = RecordingNetwork(replica_count=1)
+    network = Network(replica_count=1)
     tracer = [] if IS_CONTROL else ["strace", "-f", "-o", os.devnull, "-e", "inject=fchown:error=EPERM"]
-    command = [*tracer, network.binary, *network.last_arguments]
+    command = [*tracer, network.binary, *network.assemble_arguments]
     with network:
         path = pathlib.Path(network.directory, "addresses.json")
         for mode, is_success_expected in [(0o640, IS_CONTROL), (0o664, True)]:

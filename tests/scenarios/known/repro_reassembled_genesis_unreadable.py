@@ -24,7 +24,15 @@ def reproduce_bug():
             return {path.name: stat.filemode(path.stat().st_mode) for path in paths}
 
         ledger_key = run_command("keys", "generate", "--key-file", "ledger.key")
-        assemble_arguments = ["genesis", "assemble", "--network", "freight", "--ledger-key", ledger_key]
+        assemble_arguments = [
+            "genesis",
+            "assemble",
+            "--network",
+            "freight",
+            "--ledger-key",
+            ledger_key,
+            "--min-bond=100",
+        ]
         for index, name in enumerate(("acme", "bolt", "cargo", "dock")):
             run_command("keys", "generate", "--key-file", f"{name}.key")
             run_command(

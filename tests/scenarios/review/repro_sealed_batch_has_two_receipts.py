@@ -1,8 +1,10 @@
-# open:
+# fixed:
+# open: --legacy-genesis
 """A payment that a seal executes has a valid receipt for at most one invoice.
 
 The dishonest member signs a batch in the remittance layout of earlier releases, with two leaves for member-0. No member would endorse it,
 so it has its own chain sealed and submits the batch to the ledger. With --control, the batch has the current layout.
+With --legacy-genesis, the genesis has version 1, as in an upgraded network.
 """
 
 import json
@@ -16,7 +18,7 @@ GROUPS = [[{"id": f"INV-{number}", "invoice": str(number)}] for number in (88, 9
 
 
 def reproduce_fault():
-    with DishonestCluster(4, ["--block-interval", "2s"]) as cluster:
+    with DishonestCluster(4, ["--block-interval", "2s"], has_legacy_genesis="--legacy-genesis" in sys.argv) as cluster:
         fields = {"payments": [[0, 125_050]], "remittance_groups": GROUPS, "has_sorted_layout": not IS_CONTROL}
         position = cluster.send_command("sign_batch", batch=cluster.append_batch(0), **fields)
         receipts = cluster.send_command("export_sealed_receipts", batch=position, peer=0)

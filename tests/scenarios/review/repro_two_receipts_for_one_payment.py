@@ -5,7 +5,7 @@
 The dishonest member pays member-0 once. Its remittance tree has two leaves for that payee, for the invoices 88 and 99. The payee gets the
 first. Both receipts are then checked by `kupari receipt verify` and POST /v1/receipts.
 With --control, the tree has one leaf, and the second receipt is the first with the texts of invoice 99.
-With --sorted, the header names the remittance layout of earlier releases, which no member may endorse.
+With --sorted, the header names the remittance layout of earlier releases, which no member may endorse even with genesis version 1.
 """
 
 import json
@@ -46,7 +46,7 @@ def list_payments(node):
 
 
 def reproduce_fault():
-    with DishonestCluster(4, ["--block-interval", "1s"]) as cluster:
+    with DishonestCluster(4, ["--block-interval", "1s"], has_legacy_genesis="--sorted" in sys.argv) as cluster:
         payee, groups = cluster.members[0][0], [[remittance] for remittance in REMITTANCES[: 1 if IS_CONTROL else 2]]
         skip, fields = cluster.append_batch(0), {"payments": [[0, 125_050]], "remittance_groups": groups}
         if "--sorted" in sys.argv:

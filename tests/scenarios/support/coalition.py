@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import json
 import os
+import pathlib
 import shutil
 import subprocess
 import sys
@@ -26,7 +27,7 @@ def print_log(*values):
 class ByzantineCluster(Cluster):
     """A context manager. `honest_members` and `byzantine_members` are lists of member indexes."""
 
-    def __init__(self, member_count, byzantine_count, options):
+    def __init__(self, member_count, byzantine_count, options, has_legacy_genesis=False):
         self.coalition = None
         super().__init__(
             member_count=member_count, options=options, log_directory=os.environ.get("KUPARI_LOG_DIRECTORY")
@@ -34,6 +35,17 @@ class ByzantineCluster(Cluster):
         self.honest_members = list(range(member_count - byzantine_count))
         self.byzantine_members = list(range(member_count - byzantine_count, member_count))
         self.nodes = [node for node in self.nodes if node.member in self.honest_members]
+        if has_legacy_genesis:
+            self.downgrade_genesis()
+
+    def downgrade_genesis(self) -> None:
+        """Rewrites the genesis in version 1, as in an upgraded network, and removes the stamps of the previous network id."""
+        path = pathlib.Path(self.root_directory, "net", "genesis.json")
+        genesis = json.loads(path.read_text())
+        del genesis["min_bond_minor"], genesis["issuer_signature"]
+        path.write_text(json.dumps({**genesis, "format_version": 1}))
+        for stamp_file in list(path.parent.rglob("network.json")):
+            stamp_file.unlink()
 
     def start_coalition(self):
         config_files = [self.members[member][0].config_file for member in self.byzantine_members]

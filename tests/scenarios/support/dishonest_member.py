@@ -22,8 +22,8 @@ from support.coalition import (
 
 
 class DishonestCluster(ByzantineCluster):
-    def __init__(self, member_count, options):
-        super().__init__(member_count, 1, options)
+    def __init__(self, member_count, options, has_legacy_genesis=False):
+        super().__init__(member_count, 1, options, has_legacy_genesis)
         self.dishonest_member = member_count - 1
 
     def append_batch(self, parent, **fields):

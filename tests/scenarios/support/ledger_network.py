@@ -100,7 +100,8 @@ class Network(Cluster):
             open(self.genesis_file) as genesis_file,
             open(os.path.join(self.directory, "addresses.json")) as address_file,
         ):
-            ledger_key, addresses = json.load(genesis_file)["ledger_key"], json.load(address_file)
+            devnet_genesis, addresses = json.load(genesis_file), json.load(address_file)
+        is_legacy_binary = devnet_genesis["format_version"] == 1
         os.remove(self.genesis_file)
         issuer_key = self.require_command("keys", "generate", "--key-file", self.issuer_key_file).strip()
         record_files = []
@@ -123,13 +124,14 @@ class Network(Cluster):
                 "--output",
                 record_files[-1],
             )
-        self.require_command(
+        self.assemble_arguments = (
             "genesis",
             "assemble",
             "--network",
             "freight",
             "--ledger-key",
-            ledger_key,
+            devnet_genesis["ledger_key"],
+            *([] if is_legacy_binary else ["--min-bond", str(OPENING_BOND)]),
             "--issuer-key",
             issuer_key,
             "--block-interval",
@@ -144,6 +146,11 @@ class Network(Cluster):
             self.directory,
             *record_files,
         )
+        self.require_command(*self.assemble_arguments)
+        if not is_legacy_binary:
+            self.require_command(
+                "genesis", "confirm", "--genesis", self.genesis_file, "--key-file", self.issuer_key_file, "--yes"
+            )
         for node in self.nodes:
             shutil.rmtree(node.data_directory)
             node.ledger_proxy = TcpProxy(self.ledger.port)

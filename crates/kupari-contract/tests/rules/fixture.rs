@@ -43,7 +43,10 @@ pub fn create_locks(batches: &[Batch]) -> Transaction {
 
 impl Fixture {
     pub fn new(member_count: usize) -> Self {
-        let network = TestNetwork::new(member_count, DEPOSIT);
+        Self::from_network(TestNetwork::new(member_count, DEPOSIT))
+    }
+
+    pub fn from_network(network: TestNetwork) -> Self {
         Self {
             ledger: MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone()),
             network,

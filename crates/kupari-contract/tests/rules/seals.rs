@@ -1,7 +1,9 @@
 //! What a seal executes, and when it ends.
 
 use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
-use kupari_types::{Batch, Cut, CutEntry, Digest, Header, MemberId, PaymentList};
+use kupari_types::{
+    Batch, Cut, CutEntry, Digest, Header, HeaderBody, MemberId, PaymentList, RemittanceLayout,
+};
 
 use crate::fixture::*;
 
@@ -108,6 +110,36 @@ fn payment_to_its_own_payer_is_executed_with_a_version_1_header() {
     fixture.assert_applied(ENDORSER, create_locks(&[lock]));
     finish_seal(&mut fixture);
     assert_eq!(fixture.get_settled_balances(), [950, 1_050, 1_000, 1_000]);
+}
+
+#[test]
+fn batch_with_the_sorted_layout_is_executed_only_in_a_legacy_network() {
+    for (is_legacy, layout, expected_balance) in [
+        (true, RemittanceLayout::Sorted, 850),
+        (false, RemittanceLayout::Sorted, 900),
+        (false, RemittanceLayout::Indexed, 850),
+    ] {
+        let network = Fixture::new(4).network;
+        let mut fixture =
+            Fixture::from_network(if is_legacy { network } else { network.with_current_genesis() });
+        let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+        fixture.settle_cut(&cut);
+        let batch = fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)]);
+        let HeaderBody::Payments { payments_root, remittance_root, .. } = batch.header().body
+        else {
+            panic!("the batch has no payments")
+        };
+        let body = HeaderBody::Payments { payments_root, remittance_root, layout };
+        let signed = fixture.network.sign_batch(Header { body, ..batch.header().clone() });
+        let lock = Batch::new(signed.signed().clone(), batch.payments().clone());
+        fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+        match expected_balance {
+            900 => fixture.assert_redundant(PAYER, create_locks(&[lock])),
+            _ => fixture.assert_applied(PAYER, create_locks(&[lock])),
+        };
+        finish_seal(&mut fixture);
+        assert_eq!(fixture.get_settled_balances()[PAYER.index()], expected_balance);
+    }
 }
 
 #[test]

@@ -45,17 +45,20 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
     let (mirror, mirror_address) = create_mirror(&mirror_directory, options, ports.end - 1)?;
     let ledger = creator.create_ledger(ports.start, mirror_address)?;
     let ledger_servers = [ledger.clone(), mirror.clone()];
-    let ledger_key = creator.create_shared_key(&ledger_servers, LEDGER_KEY_FILE)?.get_public_key();
+    let ledger_keys = creator.create_shared_key(&ledger_servers, LEDGER_KEY_FILE)?;
     let (members, registrations) = creator.create_members(member_ports, &ledger.url)?;
     let parameters = options.compute_parameters()?;
     let terms = NetworkTerms {
         name: Genesis::DEVNET_NAME.to_owned(),
         currency: options.currency,
-        ledger_key,
+        ledger_key: ledger_keys.get_public_key(),
         issuer_key: None,
+        min_bond_minor: Some(BOND),
         parameters,
     };
-    let (committee, address_book) = assemble_network(terms, registrations)?;
+    let (mut genesis, address_book) = assemble_network(terms, registrations)?;
+    genesis.confirm(&ledger_keys);
+    let committee = Committee::from_verified_keys(genesis)?;
     members.iter().try_for_each(|member| creator.write_stamps(member, &committee))?;
 
     let manifest = Manifest {

@@ -22,7 +22,8 @@ impl TestNetwork {
     /// The bond of every member.
     pub const BOND: u64 = 1_000;
 
-    /// Creates `member_count` members named `member-0` and up, each with `deposit`.
+    /// Creates `member_count` members named `member-0` and up, each with `deposit`. The genesis has
+    /// the legacy version, because golden files depend on its network id.
     pub fn new(member_count: usize, deposit: u64) -> Self {
         let create_keys = |index: usize| {
             Arc::new(SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &index).0))
@@ -33,11 +34,13 @@ impl TestNetwork {
             keys.create_member_record(format!("member-{index}"), deposit, Self::BOND)
         });
         let genesis = Genesis {
-            format_version: Genesis::FORMAT_VERSION,
+            format_version: Genesis::LEGACY_FORMAT_VERSION,
             name: "test".to_owned(),
             currency: Currency::DEFAULT,
             ledger_key: ledger_keys.get_public_key(),
             issuer_key: None,
+            issuer_signature: None,
+            min_bond_minor: None,
             parameters: Parameters {
                 block_interval_ms: 1_000,
                 settlement_interval_ms: 10_000,
@@ -48,6 +51,18 @@ impl TestNetwork {
         };
         let committee = Committee::from_verified_keys(genesis).expect("the genesis is valid");
         Self { committee: Arc::new(committee), keys, ledger_keys }
+    }
+
+    /// Returns a network with the same keys, whose genesis has [`Genesis::FORMAT_VERSION`].
+    pub fn with_current_genesis(self) -> Self {
+        let mut genesis = Genesis {
+            format_version: Genesis::FORMAT_VERSION,
+            min_bond_minor: Some(Self::BOND),
+            ..self.committee.genesis().clone()
+        };
+        genesis.confirm(self.ledger_keys.as_ref());
+        let committee = Committee::from_verified_keys(genesis).expect("the genesis is valid");
+        Self { committee: Arc::new(committee), ..self }
     }
 
     /// Signs the batch of `payer` that follows `cut`: a skip if `payments` is empty.

@@ -6,6 +6,7 @@ mod cut;
 mod decoding;
 mod fixture;
 mod format;
+mod genesis;
 mod receipt;
 mod receipt_group;
 mod signatures;

@@ -1,5 +1,8 @@
 //! `kupari genesis`.
 
+mod confirm;
+mod summary;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,15 +14,19 @@ use kupari_files::{
     Address, MAX_REPLICA_COUNT, NetworkTerms, Registration, assemble_network, parse_currency,
     read_json, read_key_file, rewrite_json, write_json,
 };
-use kupari_types::crypto::PublicKey;
-use kupari_types::{Currency, Genesis, MemberRecord, Parameters};
+use kupari_types::crypto::{PublicKey, Signature};
+use kupari_types::{Currency, Digest, Genesis, MemberRecord, Parameters};
+
+use self::summary::{create_json_summary, format_summary};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Write a member's signed record, for publication to the other members.
     Register(RegisterArgs),
     /// Verify all members' records, and write genesis.json and addresses.json.
-    Assemble(AssembleArgs),
+    Assemble(Box<AssembleArgs>),
+    /// As the issuer, review the opening deposits and bonds, and sign genesis.json. Works offline.
+    Confirm(confirm::Args),
 }
 
 #[derive(clap::Args)]
@@ -58,9 +65,18 @@ pub struct AssembleArgs {
     /// The ledger's public key, as `kupari keys generate` prints it.
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     ledger_key: PublicKey,
-    /// The public key of the issuer, which credits wallets. The default is --ledger-key.
+    /// The public key of the issuer, which confirms the genesis and credits wallets. The default is --ledger-key.
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     issuer_key: Option<PublicKey>,
+    /// The smallest bond with which a member may join, in minor units. A new network requires it.
+    #[arg(long, value_name = "AMOUNT_MINOR", value_parser = clap::value_parser!(u64).range(1..))]
+    min_bond: Option<u64>,
+    /// The signature that `kupari genesis confirm` printed, to add to genesis.json.
+    #[arg(long, value_name = "HEX", value_parser = parse_signature, requires = "min_bond")]
+    issuer_signature: Option<Signature>,
+    /// Fail unless the network has this id. Without --min-bond, it reproduces a network of genesis version 1.
+    #[arg(long, value_name = "HEX", value_parser = parse_network_id)]
+    network_id: Option<Digest>,
     /// The time between ledger blocks.
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     block_interval: Duration,
@@ -87,12 +103,21 @@ pub struct AssembleArgs {
 pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Register(args) => register_member(args),
-        Args::Assemble(args) => assemble_genesis(args),
+        Args::Assemble(args) => assemble_genesis(*args),
+        Args::Confirm(args) => confirm::run(args),
     }
 }
 
 fn parse_public_key(text: &str) -> Result<PublicKey> {
     FromHex::from_hex(text).map(PublicKey).context("expected 64 hexadecimal digits")
+}
+
+fn parse_network_id(text: &str) -> Result<Digest> {
+    FromHex::from_hex(text).map(Digest).context("expected 64 hexadecimal digits")
+}
+
+fn parse_signature(text: &str) -> Result<Signature> {
+    FromHex::from_hex(text).map(Signature).context("expected 128 hexadecimal digits")
 }
 
 fn register_member(args: RegisterArgs) -> Result<()> {
@@ -128,38 +153,65 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
             .div_ceil(block_interval_ms),
         closing_window_blocks: to_milliseconds(args.closing_window)?.div_ceil(block_interval_ms),
     };
-    let AssembleArgs { currency, ledger_key, issuer_key, .. } = args;
-    let terms = NetworkTerms { name: args.network, currency, ledger_key, issuer_key, parameters };
+    let AssembleArgs { network: name, currency, ledger_key, issuer_key, .. } = args;
+    let min_bond_minor = args.min_bond;
+    let terms = NetworkTerms { name, currency, ledger_key, issuer_key, min_bond_minor, parameters };
     let registrations = args.records.iter().map(|path| read_json(path)).collect::<Result<_>>()?;
-    let (committee, address_book) = assemble_network(terms, registrations)?;
+    let (mut genesis, address_book) = assemble_network(terms, registrations)?;
 
     let directory = &args.output_directory;
-    fs::create_dir_all(directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
     let genesis_file = directory.join("genesis.json");
-    if is_existing_path(&genesis_file)? {
-        check_unchanged(&read_json(&genesis_file)?, committee.genesis())
+    let existing: Option<Genesis> =
+        is_existing_path(&genesis_file)?.then(|| read_json(&genesis_file)).transpose()?;
+    if let Some(existing) = &existing {
+        check_unchanged(existing, &genesis)
             .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
-    } else if committee.genesis().is_devnet() {
+        genesis.issuer_signature = existing.issuer_signature;
+    } else if genesis.is_devnet() {
         bail!("--network {:?} is reserved for kupari devnet", Genesis::DEVNET_NAME);
-    } else {
-        write_json(&genesis_file, committee.genesis())?;
+    } else if genesis.is_legacy() && args.network_id.is_none() {
+        bail!(
+            "a new network requires --min-bond; to reproduce a network that was founded without it, \
+             pass its --network-id or copy its genesis.json to --output-directory"
+        );
     }
-    let addresses_file = directory.join("addresses.json");
-    if is_existing_path(&addresses_file)? {
-        rewrite_json(&addresses_file, &address_book)?;
-    } else {
-        write_json(&addresses_file, &address_book)?;
+    if let Some(network_id) = args.network_id {
+        ensure!(
+            genesis.compute_network_id() == network_id,
+            "these records and options do not produce --network-id {network_id}"
+        );
+    }
+    genesis.issuer_signature = args.issuer_signature.or(genesis.issuer_signature);
+    if genesis.issuer_signature.is_some() {
+        genesis.verify_confirmation()?;
     }
 
-    let (network_id, member_count) = (committee.network_id(), committee.member_count());
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    if existing.as_ref() != Some(&genesis) {
+        write_output_file(&genesis_file, &genesis)?;
+    }
+    write_output_file(&directory.join("addresses.json"), &address_book)?;
+
     if args.json {
-        let result = serde_json::json!({ "network_id": network_id, "member_count": member_count, "currency": currency });
-        println!("{result}");
+        println!("{}", create_json_summary(&genesis));
     } else {
-        println!("network {network_id} has {member_count} members and the currency {currency}");
+        println!("{}", format_summary(&genesis));
+        if genesis.issuer_signature.is_some() {
+            println!("the issuer has confirmed these amounts");
+        } else if !genesis.is_legacy() {
+            println!(
+                "not confirmed: the issuer must run kupari genesis confirm; then repeat this \
+                 command with --issuer-signature"
+            );
+        }
     }
     Ok(())
+}
+
+/// Writes `value` to `path`. An existing file keeps its owner and mode.
+fn write_output_file(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    if is_existing_path(path)? { rewrite_json(path, value) } else { write_json(path, value) }
 }
 
 /// Fails with the options or records that differ from those of the `existing` genesis file.
@@ -170,6 +222,8 @@ fn check_unchanged(existing: &Genesis, new: &Genesis) -> Result<()> {
     ensure!(new.ledger_key == *ledger_key, "its --ledger-key is {}", hex::encode(ledger_key.0));
     let issuer_key = existing.issuer_key.map_or("absent".to_owned(), |key| hex::encode(key.0));
     ensure!(new.issuer_key == existing.issuer_key, "its --issuer-key is {issuer_key}");
+    let min_bond = existing.min_bond_minor.map_or("absent".to_owned(), |bond| bond.to_string());
+    ensure!(new.min_bond_minor == existing.min_bond_minor, "its --min-bond is {min_bond}");
     ensure!(new.parameters == *parameters, "its intervals and windows are {parameters:?}");
     let is_changed =
         |member: &&MemberRecord| !(members.contains(member) && new.members.contains(member));
@@ -178,6 +232,9 @@ fn check_unchanged(existing: &Genesis, new: &Genesis) -> Result<()> {
             "the record of {name:?} is missing, new or changed; only addresses can change after genesis"
         );
     }
-    ensure!(new == existing, "its format_version or its order of members differs");
+    ensure!(
+        new.compute_network_id() == existing.compute_network_id(),
+        "its format_version or its order of members differs"
+    );
     Ok(())
 }

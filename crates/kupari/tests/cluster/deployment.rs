@@ -1,5 +1,6 @@
 //! The steps of `docs/operations.md`, with no devnet: each firm has its own directory and key.
 
+mod confirmation;
 mod ledger_access;
 
 use std::fs::{self, File};
@@ -73,7 +74,7 @@ impl Deployment {
             expect_success(deployment.run_command(&command).await);
             deployment.register_firm(firm).await;
         }
-        deployment.assemble_files().await;
+        deployment.found_network("ledger.key").await;
         for firm in &deployment.firms {
             deployment.configure_nodes(firm).await;
         }
@@ -104,12 +105,23 @@ impl Deployment {
         expect_success(self.run_command(&command).await);
     }
 
+    /// The issuer signs its own copy of the genesis file, and each firm adds that signature.
+    async fn found_network(&self, issuer_key_file: &str) {
+        self.assemble_files("").await;
+        fs::copy(self.get_path("acme/genesis.json"), self.get_path("genesis.json")).unwrap();
+        let command =
+            format!("genesis confirm --genesis genesis.json --key-file {issuer_key_file} --yes");
+        let output = expect_success(self.run_command(&command).await);
+        let (_, signature) = output.rsplit_once("issuer signature: ").unwrap();
+        self.assemble_files(&format!("--issuer-signature {signature}")).await;
+    }
+
     /// Each firm assembles its own copy, from the records in a different order.
-    async fn assemble_files(&self) {
+    async fn assemble_files(&self, options: &str) {
         for (name, other_name) in [("acme", "borealis"), ("borealis", "acme")] {
             let command = format!(
                 "genesis assemble --network freight --ledger-key {} --block-interval 250ms \
-                 --output-directory {name} {name}.json {other_name}.json",
+                 --min-bond 1000 --output-directory {name} {name}.json {other_name}.json {options}",
                 self.ledger_key
             );
             expect_success(self.run_command(&command).await);
@@ -261,7 +273,8 @@ async fn assembling_another_network_over_a_genesis_file_names_the_difference() {
         ("--block-interval 250ms acme.json", r#"the record of "borealis" is missing"#),
     ] {
         let command = format!(
-            "genesis assemble --network freight --ledger-key {} --output-directory acme {arguments}",
+            "genesis assemble --network freight --ledger-key {} --min-bond 1000 \
+             --output-directory acme {arguments}",
             deployment.ledger_key
         );
         let error = expect_failure(deployment.run_command(&command).await);
@@ -275,7 +288,7 @@ async fn edited_record_or_genesis_file_is_refused() {
     deployment.edit_file("acme.json", "100000", "900000");
     let command = format!(
         "genesis assemble --network freight --ledger-key {} --output-directory edited \
-         acme.json borealis.json",
+         --min-bond 1000 acme.json borealis.json",
         deployment.ledger_key
     );
     let error = expect_failure(deployment.run_command(&command).await);
@@ -288,12 +301,22 @@ async fn edited_record_or_genesis_file_is_refused() {
         .map(|firm| genesis["members"][firm]["proof_of_possession"].as_str().unwrap());
     let text = fs::read_to_string(deployment.get_path(path)).unwrap();
     deployment.edit_file(path, other_proof, own_proof);
+    // `genesis confirm` refuses that file, but a dishonest issuer can sign it.
+    let mut edited: kupari_types::Genesis = read_json(&deployment.get_path(path)).unwrap();
+    edited.confirm(&kupari_files::read_key_file(&deployment.get_path("ledger.key")).unwrap());
+    kupari_files::write_json(&deployment.get_path(path), &edited).unwrap();
     let error = expect_failure(deployment.run_command("node run --config acme/node-0.toml").await);
     assert!(error.contains("invalid genesis file") && error.contains("borealis"), "{error}");
     fs::write(deployment.get_path(path), text).unwrap();
 
+    deployment.edit_file("borealis/genesis.json", ": 100000", ": 900000");
+    let error =
+        expect_failure(deployment.run_command("node run --config borealis/node-0.toml").await);
+    assert!(error.contains("is not the issuer's signature"), "{error}");
+
     // A valid file with another deposit is another network, which no other firm joins.
-    deployment.edit_file("borealis/genesis.json", "100000", "900000");
+    let command = "genesis confirm --genesis borealis/genesis.json --key-file ledger.key --yes";
+    expect_success(deployment.run_command(command).await);
     let _ledger = deployment.start_ledger();
     let _acme = [0, 1, 2].map(|replica| deployment.start_node(ACME, replica));
     let _borealis = [0, 1].map(|replica| deployment.start_node(BOREALIS, replica));
@@ -317,7 +340,7 @@ async fn node_moves_to_a_new_address_while_the_others_keep_running() {
         let old_port =
             std::mem::replace(&mut deployment.firms[BOREALIS].peer_ports[replica], new_port);
         deployment.register_firm(&deployment.firms[BOREALIS]).await;
-        deployment.assemble_files().await;
+        deployment.assemble_files("").await;
         let config_file = format!("borealis/node-{replica}.toml");
         deployment.edit_file(&config_file, &format!(":{old_port}"), &format!(":{new_port}"));
         fs::remove_dir_all(deployment.get_path(&format!("borealis/data-{replica}"))).unwrap();

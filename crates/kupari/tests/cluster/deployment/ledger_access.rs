@@ -29,7 +29,7 @@ async fn only_the_issuer_creates_funds() {
     for name in ["acme", "borealis"] {
         fs::remove_file(deployment.get_path(&format!("{name}/genesis.json"))).unwrap();
     }
-    deployment.assemble_files().await;
+    deployment.found_network("issuer.key").await;
     // No node runs, so only this file shows that the network is new.
     let config = kupari_ledger::Config::load(&deployment.get_path("ledger.toml")).unwrap();
     fs::create_dir_all(&config.data_directory).unwrap();
