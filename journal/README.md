@@ -23,8 +23,8 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A running total in every event that moves money](decisions/feed-totals.md)
 - [Final blocks, and one restore for the loss of both copies](decisions/final-blocks.md)
 - [The migration to headers with rows and ancestors](decisions/format-migration.md)
-- [Header format 3](decisions/header-format-3.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
+- [Header format 3](decisions/header-format-3.md)
 - [An interval clock replaces the median of three](decisions/interval-clock.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
