@@ -91,6 +91,11 @@ pub(super) fn assert_contains(actual: &Value, expected: &Value, path: &str) {
                 assert_contains(field, value, &format!("{path}.{key}"));
             }
         }
+        // Earlier versions omitted a timestamp's trailing zeros.
+        Value::String(text) if text.parse::<jiff::Timestamp>().is_ok() => {
+            let timestamp: jiff::Timestamp = text.parse().unwrap();
+            assert_eq!(actual, &format!("{timestamp:.3}"), "{path}");
+        }
         _ => assert_eq!(actual, expected, "{path}"),
     }
 }
