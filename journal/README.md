@@ -65,6 +65,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
 - [What the new fault handling costs](measurements/cost-of-fault-handling.md)
 - [The size of the history](measurements/history-size.md)
+- [Losing the ledger's disk at peak load](measurements/ledger-disk-loss-at-peak.md)
 - [Many machines](measurements/many-machines.md)
 - [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
 - [Speed on one machine](measurements/one-machine-speed.md)

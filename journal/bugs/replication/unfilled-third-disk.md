@@ -20,3 +20,6 @@ Neither was built.
 
 **Tests.** `loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_write` and the scenario `known/unfilled_third_disk_reports_rollback`.
 The simulator requires the member to stay intact through such a disk loss if the remaining node has an agreed exclusion. It permits a rollback only without one, or once that node crashes before a sibling is refilled.
+
+**A second remainder (open).** After the interval clock was merged, the simulator's case in which the follower loses its disk reported a rollback without a restart.
+From reading only: if the unfilled node returns before the leader notices its partner's restart, `advance_exclusion` clears `is_agreed`. The case is unchanged, and is now an expected failure.

@@ -34,6 +34,7 @@ pub struct PaymentQuery {
     /// A part of the invoice number, like `reference_contains`.
     pub invoice_contains: Option<String>,
     /// The exact amount in minor units. It has no index, so pages may be short.
+    #[param(format = "uint64")]
     pub amount_minor: Option<u64>,
     /// If true, a failure that no quorum has backed up yet is listed, instead of causing `not_ready`.
     /// The loss of the member's disks can undo such a failure.

@@ -58,8 +58,18 @@ fn rolling_restart_with_empty_disks_needs_no_block() -> Outcome {
 
 #[test]
 fn disk_loss_beside_an_unfilled_node_is_a_rollback_only_after_the_survivor_restarts() -> Outcome {
+    check_disk_loss_beside_an_unfilled_node(&[(0, false), (0, true), (1, true)])
+}
+
+#[test]
+#[should_panic(expected = "member 0 lost no write, but has")]
+fn loss_of_a_followers_disk_beside_an_unfilled_node_is_no_rollback() {
+    check_disk_loss_beside_an_unfilled_node(&[(1, false)]).unwrap();
+}
+
+fn check_disk_loss_beside_an_unfilled_node(cases: &[(usize, bool)]) -> Outcome {
     let payer = MemberId(0);
-    for (lost_replica, has_restart) in [(0, false), (1, false), (0, true), (1, true)] {
+    for &(lost_replica, has_restart) in cases {
         let mut config = create_config(4, 0);
         config.members[payer.index()].node_count = 3;
         let mut simulation = Simulation::new(config)?;
