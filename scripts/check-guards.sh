@@ -90,7 +90,7 @@ check_guard apply-before-answering $protocol/step/gate.rs 'applied_index < index
 check_guard endorser-solvency $safety/endorsement.rs '|| !is_funded' ''
 check_guard cut-solvency $protocol/chain/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
-check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
+check_guard quorum kupari-types/src/membership/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
 check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited.is_some()'
 check_guard skip-length $protocol/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'

@@ -75,8 +75,8 @@ impl Evidence {
         for node in devnet.list_nodes() {
             let log = fs::read_to_string(devnet.get_process(node).get_log_file())?;
             for (name, reason) in log.lines().filter_map(parse_ban) {
-                let peer = devnet.committee().find_member(name);
-                if peer.is_some_and(|peer| devnet.is_external(peer.0)) {
+                let peer = devnet.membership().registry.find_account(name);
+                if peer.is_some_and(|peer| devnet.is_external(peer.0 as u16)) {
                     *evidence.ban_counts.entry(reason.to_owned()).or_default() += 1;
                 } else {
                     evidence.violations.push(format!("node {node} banned honest {name}: {reason}"));

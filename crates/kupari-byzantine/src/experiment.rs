@@ -114,7 +114,8 @@ pub async fn run_experiment(mut args: Args) -> Result<()> {
 /// Returns the plan, and the Unix time at which the turn of the first aggregator begins.
 fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
     let Args { first_aggregators, attacks, bundle_rate, request_rate, seed, .. } = args;
-    let (min_count, max_count) = (first_aggregators.len(), devnet.committee().fault_tolerance());
+    let (min_count, max_count) =
+        (first_aggregators.len(), devnet.membership().committee.fault_tolerance());
     let count = args.byzantine.unwrap_or(max_count);
     ensure!(
         (min_count..=max_count).contains(&count),
@@ -125,13 +126,13 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
     let rotation_ms = Tuning::default().rotation_ms;
     let turn =
         (read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
-    let mut ranking = rank_aggregators(devnet.committee());
+    let mut ranking = rank_aggregators(devnet.membership());
     ranking.rotate_left(turn as usize % args.members);
     // Two of each ranking, because an aggregator is never its own relay. The ranking may change
     // between now and the end of the load.
     let load_end_ms = turn * rotation_ms + args.duration.as_millis() as u64;
     let first_relays = [read_unix_time_ms(), load_end_ms + RELAY_RANKING_MARGIN_MS]
-        .map(|unix_ms| rank_relays(devnet.committee(), unix_ms).into_iter().take(2));
+        .map(|unix_ms| rank_relays(devnet.membership(), unix_ms).into_iter().take(2));
     let first_relays = Vec::from_iter(first_relays.into_iter().flatten());
     let behaviors =
         assign_behaviors(ranking, &first_relays, count, first_aggregators, attacks, *seed);

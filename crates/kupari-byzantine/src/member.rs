@@ -76,7 +76,8 @@ pub async fn run_member(config_file: &Path) -> Result<()> {
 
 impl Member {
     fn start(setup: &Arc<Setup>, plan: &Plan) -> Result<Self> {
-        let behaviors = plan.behaviors.get(&setup.member.0).context("the member is honest")?;
+        let behaviors =
+            plan.behaviors.get(&(setup.member.0 as u16)).context("the member is honest")?;
         let links = Links::start(setup, plan, behaviors.clone())?;
         let core_count = match behaviors {
             _ if links.has_behavior(Behavior::Silence) => 0,
@@ -87,15 +88,15 @@ impl Member {
         let create_core = |_| {
             let (member, seed, tuning) = (setup.member, rand::random(), setup.config.get_tuning());
             let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
-            let (committee, keys) = (setup.committee.clone(), setup.keys.clone());
+            let (membership, keys) = (setup.membership.clone(), setup.keys.clone());
             let (log, history) = Default::default();
-            let node = Node::new(options, committee, keys, log, history, clock.read_time())?;
+            let node = Node::new(options, membership, keys, log, history, clock.read_time())?;
             Ok(Core { node, write_count: 0 })
         };
         let cores = (0..core_count).map(create_core).collect::<Result<_>>()?;
-        let client = LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())?;
+        let client = LedgerClient::new(&setup.config.ledger_url, setup.membership.clone())?;
         let ledger = LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), 0);
-        let view = LedgerView::from_genesis(&setup.committee).into();
+        let view = LedgerView::from_genesis(&setup.membership).into();
         ledger.set_observed_view(ObservedView { view, signature: None });
         Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), clock })
     }

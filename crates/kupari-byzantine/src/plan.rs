@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_sim::Behavior::{self, *};
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -39,7 +39,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn get_coalition(&self) -> MemberSet {
-        self.behaviors.keys().copied().map(MemberId).collect()
+        self.behaviors.keys().copied().map(AccountId::from).collect()
     }
 
     pub fn list_assigned_behaviors(&self) -> BTreeSet<Behavior> {
@@ -51,8 +51,8 @@ impl Plan {
 /// others until `byzantine_count` members have a behavior. `first_relays` are among them, because
 /// a small committee has so few relays that all of them could be honest.
 pub fn assign_behaviors(
-    mut ranking: Vec<MemberId>,
-    first_relays: &[MemberId],
+    mut ranking: Vec<AccountId>,
+    first_relays: &[AccountId],
     byzantine_count: usize,
     first_aggregators: &[Behavior],
     attacks: &[Behavior],
@@ -71,5 +71,5 @@ pub fn assign_behaviors(
     };
     let behaviors =
         first_aggregators.iter().map(|&behavior| vec![behavior]).chain((0..).map(deal_behaviors));
-    ranking.iter().map(|member| member.0).zip(behaviors).take(byzantine_count).collect()
+    ranking.iter().map(|member| member.0 as u16).zip(behaviors).take(byzantine_count).collect()
 }

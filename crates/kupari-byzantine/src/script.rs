@@ -22,7 +22,7 @@ use kupari_protocol::message::{ChainMessage, FeedMessage};
 use kupari_protocol::scheduler::Traffic;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
-use kupari_types::{Batch, Committee, Cut, MAX_BATCH_PAYMENTS, MemberId, PaymentList, Receipt};
+use kupari_types::{AccountId, Batch, Cut, MAX_BATCH_PAYMENTS, Membership, PaymentList, Receipt};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
@@ -59,8 +59,8 @@ enum ChainPosition {
 }
 
 struct Interpreter {
-    committee: Arc<Committee>,
-    default_member: MemberId,
+    membership: Arc<Membership>,
+    default_member: AccountId,
     coalition: Arc<Coalition>,
     ledger: Arc<LedgerClient>,
     /// By handle.
@@ -72,9 +72,9 @@ struct Interpreter {
 pub async fn run_script(args: Args) -> Result<()> {
     let setups = args.config_files.iter().map(|path| Setup::load(path));
     let setups = setups.collect::<Result<Vec<_>>>()?;
-    let (committee, default_member) = (setups[0].committee.clone(), setups[0].member);
+    let (membership, default_member) = (setups[0].membership.clone(), setups[0].member);
     let members = setups.iter().map(|setup| setup.member).collect();
-    let mut links = ByzantineLinks::new(committee.clone(), members);
+    let mut links = ByzantineLinks::new(membership.clone(), members);
     for setup in setups.iter().filter(|_| !args.ledger_only) {
         let listener = bind_listener(setup.config.peer_listen_address)?;
         links.connect_member(setup, listener.into(), BTreeSet::new()).await?;
@@ -83,13 +83,13 @@ pub async fn run_script(args: Args) -> Result<()> {
         return relay_raw_messages(&links, default_member).await;
     }
     let ledger_url = args.ledger_url.as_ref().unwrap_or(&setups[0].config.ledger_url);
-    let ledger = LedgerClient::new(ledger_url, committee.clone())?.into();
+    let ledger = LedgerClient::new(ledger_url, membership.clone())?.into();
     let setups = setups.into_iter().map(|setup| (setup.member, setup)).collect();
     let mut interpreter = Interpreter {
-        positions: vec![ChainPosition::Start(Cut::new(&committee))],
+        positions: vec![ChainPosition::Start(Cut::new(&membership))],
         coalition: Arc::new(Coalition { setups, links, certified_count: 0.into() }),
         background_tasks: JoinSet::new(),
-        committee,
+        membership,
         default_member,
         ledger,
     };
@@ -103,7 +103,7 @@ pub async fn run_script(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn relay_raw_messages(links: &ByzantineLinks, member: MemberId) -> Result<()> {
+async fn relay_raw_messages(links: &ByzantineLinks, member: AccountId) -> Result<()> {
     let (mut lines, mut inbox) = (BufReader::new(tokio::io::stdin()).lines(), links.subscribe());
     loop {
         tokio::select! {
@@ -114,7 +114,7 @@ async fn relay_raw_messages(links: &ByzantineLinks, member: MemberId) -> Result<
             line = lines.next_line() => {
                 let Some(line) = line? else { return Ok(()) };
                 let (index, message) = line.split_once(' ').context("expected MEMBER_INDEX HEX")?;
-                let recipient = MemberId(index.parse()?);
+                let recipient = AccountId(index.parse()?);
                 links.send_bytes(member, recipient, Traffic::ORDERED, hex::decode(message)?);
             }
         }
@@ -123,9 +123,9 @@ async fn relay_raw_messages(links: &ByzantineLinks, member: MemberId) -> Result<
 
 /// Submits the largest transaction of the checkpoint lane whenever the previous one is in a block.
 async fn fill_checkpoint_lane(ledger: &LedgerClient, setup: &Setup) -> Result<Value> {
-    let header = Cut::new(&setup.committee).create_skip_header(setup.member, 0, [0; 16]);
-    let payments = PaymentList::new(vec![(MemberId(1_024), u64::MAX); MAX_BATCH_PAYMENTS]);
-    let batch = Arc::new(Batch::new(header.sign(&setup.committee, setup.keys.as_ref()), payments));
+    let header = Cut::new(&setup.membership).create_skip_header(setup.member, 0, [0; 16]);
+    let payments = PaymentList::new(vec![(AccountId(1_024), u64::MAX); MAX_BATCH_PAYMENTS]);
+    let batch = Arc::new(Batch::new(header.sign(&setup.membership, setup.keys.as_ref()), payments));
     let locks =
         Transaction::SubmitLocks { payer: setup.member, head: None, batches: vec![batch; 2] };
     let sender = Sender::Member(setup.member, setup.keys.as_ref());
@@ -147,13 +147,13 @@ impl Interpreter {
         }
     }
 
-    fn get_setup(&self, member: MemberId) -> Result<&Setup> {
+    fn get_setup(&self, member: AccountId) -> Result<&Setup> {
         self.coalition.setups.get(&member).with_context(|| format!("member {member} is not played"))
     }
 
     async fn send_transaction(
         &self,
-        member: MemberId,
+        member: AccountId,
         transaction: Transaction,
         should_wait: bool,
     ) -> Result<Value> {
@@ -165,7 +165,7 @@ impl Interpreter {
         Ok(json!(self.ledger.execute_transaction(sender, &transaction, TRANSACTION_TIMEOUT).await?))
     }
 
-    async fn export_sealed_receipts(&self, signed: &SignedBatch, peer: MemberId) -> Result<Value> {
+    async fn export_sealed_receipts(&self, signed: &SignedBatch, peer: AccountId) -> Result<Value> {
         let (payer, header) = (signed.get_payer(), signed.batch.header());
         self.send_transaction(payer, Transaction::RequestSeal { generation: 0 }, true).await?;
         let (head, batches) = (signed.parent_cut.get_entry(payer), vec![signed.batch.clone()]);
@@ -178,12 +178,12 @@ impl Interpreter {
         let documents = signed.remittances.iter().map(|(payee, proof)| {
             let mut receipt = Receipt::new(head.clone(), signed.batch.payments(), *payee);
             receipt.remittances = Some(proof.clone());
-            ReceiptDocument::new(&self.committee, &receipt, header.first_sequence)
+            ReceiptDocument::new(&self.membership, &receipt, header.first_sequence)
         });
         Ok(json!(Vec::from_iter(documents)))
     }
 
-    async fn get_account(&self, member: MemberId) -> Result<Value> {
+    async fn get_account(&self, member: AccountId) -> Result<Value> {
         let view = self.ledger.get_view().await?;
         let account = view.get_account(member);
         Ok(json!({
@@ -201,9 +201,9 @@ impl Interpreter {
             self.positions.get(handle).with_context(|| format!("handle {handle} is unknown"))?;
         let signed = self.get_batch(handle);
         let payer = signed.as_ref().map_or(self.default_member, SignedBatch::get_payer);
-        let (member, peer) = (command.member.map_or(payer, MemberId), MemberId(command.peer));
+        let (member, peer) = (command.member.map_or(payer, AccountId), AccountId(command.peer));
         let [recipients, aggregators] = [&command.recipients, &command.aggregators]
-            .map(|indexes| Vec::from_iter(indexes.iter().copied().map(MemberId)));
+            .map(|indexes| Vec::from_iter(indexes.iter().copied().map(AccountId)));
         let interval = Duration::from_millis(command.interval_ms);
         let should_wait = command.wait.unwrap_or(true);
         let seal_request = Transaction::RequestSeal { generation: command.generation };
@@ -243,11 +243,11 @@ impl Interpreter {
             SetEndorsing => coalition.links.set_endorsing(command.value),
             ExportReceipt => {
                 let signed = signed?;
-                let mut receipt = signed.create_receipt(command.payee.map(MemberId))?;
+                let mut receipt = signed.create_receipt(command.payee.map(AccountId))?;
                 receipt.remittances = signed.find_remittances(receipt.payee, command.group_index);
                 let sequence =
                     receipt.iter_transfers().next().context("payee is not paid")?.sequence;
-                return Ok(json!(ReceiptDocument::new(&self.committee, &receipt, sequence)));
+                return Ok(json!(ReceiptDocument::new(&self.membership, &receipt, sequence)));
             }
             ExportSealedReceipts => return self.export_sealed_receipts(&signed?, peer).await,
             SealChain => {

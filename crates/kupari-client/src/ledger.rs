@@ -20,7 +20,7 @@ use kupari_types::ledger::{
     SettlementList, SignedCut, SignedTransaction, StatusAnswer, TimeAnswer, Transaction,
     UpdateAnswer, UpdateQuery,
 };
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
 
 use self::connection::Connection;
@@ -69,8 +69,8 @@ impl LedgerError {
 /// Who sends a transaction.
 #[derive(Clone, Copy)]
 pub enum Sender<'a> {
-    /// A member, or [`MemberId::ISSUER`], with its keys.
-    Member(MemberId, &'a dyn Signer),
+    /// A member, or [`AccountId::ISSUER`], with its keys.
+    Member(AccountId, &'a dyn Signer),
     /// Anyone else. The ledger takes only a fraud proof from an outsider.
     Outsider,
 }
@@ -79,7 +79,7 @@ pub enum Sender<'a> {
 #[derive(Clone)]
 pub struct LedgerClient {
     connection: Connection,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     /// The height of the latest view, to which new transactions refer.
     height: Arc<AtomicU64>,
 }
@@ -87,9 +87,9 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// Creates a client of the ledger at `base_url`. It connects on first use. Except on a devnet, an
     /// `http` URL of another machine is used with TLS.
-    pub fn new(base_url: &str, committee: Arc<Committee>) -> Result<Self, LedgerError> {
-        let connection = Connection::new(base_url, committee.clone())?;
-        Ok(Self { connection, committee, height: Arc::default() })
+    pub fn new(base_url: &str, membership: Arc<Membership>) -> Result<Self, LedgerError> {
+        let connection = Connection::new(base_url, membership.clone())?;
+        Ok(Self { connection, membership, height: Arc::default() })
     }
 
     /// Reads with the credentials of `keys`: those of a member, the issuer or the ledger.
@@ -143,7 +143,7 @@ impl LedgerClient {
                 continue;
             }
             let view: LedgerView = self.verify_statement(status, &body)?;
-            if view.accounts.len() != self.committee.member_count()
+            if view.accounts.len() != self.membership.registry.account_count()
                 || after_height.is_some_and(|height| view.height <= height)
             {
                 return Err(LedgerError::Malformed(status));
@@ -177,14 +177,14 @@ impl LedgerClient {
         nonce: u64,
         time_ms: u64,
     ) -> Result<LedgerUpdate, LedgerError> {
-        let (committee, after) =
-            (&self.committee, self.get_current_view(nonce).await?.get_block_id());
-        let head_indexes = vec![0; committee.member_count()];
+        let (membership, after) =
+            (&self.membership, self.get_current_view(nonce).await?.get_block_id());
+        let head_indexes = vec![0; membership.registry.account_count()];
         let query = UpdateQuery { after, head_indexes, time_ms, ..UpdateQuery::default() };
         let verify_answer = |answer: UpdateAnswer| {
             let signed_view = answer.view.expand(None)?;
-            let (signature, view) = (signed_view.signature(), signed_view.verify(committee)?);
-            let entries = answer.heads?.verify_entries(committee, &view)?;
+            let (signature, view) = (signed_view.signature(), signed_view.verify(membership)?);
+            let entries = answer.heads?.verify_entries(membership, &view)?;
             view.contains_block(after).then(|| LedgerUpdate {
                 view: view.into(),
                 signature,
@@ -327,14 +327,14 @@ impl LedgerClient {
             (self.height.load(Ordering::Relaxed), transaction.clone());
         let signed = match sender {
             Sender::Member(id, signer) => {
-                SignedTransaction::sign(&self.committee, id, signer, reference_height, transaction)
+                SignedTransaction::sign(&self.membership, id, signer, reference_height, transaction)
             }
             Sender::Outsider => {
                 SignedTransaction { authorization: None, reference_height, transaction }
             }
         };
         let request = self.connection.create_post_request("transactions", encode(&signed));
-        self.fetch_status(request, &signed.compute_id(&self.committee)).await
+        self.fetch_status(request, &signed.compute_id(&self.membership)).await
     }
 
     async fn fetch_status(
@@ -365,6 +365,6 @@ impl LedgerClient {
         body: &[u8],
     ) -> Result<T, LedgerError> {
         let signed: LedgerSigned<T> = decode(body).map_err(|_| LedgerError::Malformed(status))?;
-        signed.verify(&self.committee).ok_or(LedgerError::InvalidSignature)
+        signed.verify(&self.membership).ok_or(LedgerError::InvalidSignature)
     }
 }

@@ -11,7 +11,7 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, Certificate, CutEntry, Digest, Head, Header, HeaderBody, MemberId, MerkleTree,
+    AccountId, Batch, Certificate, CutEntry, Digest, Head, Header, HeaderBody, MerkleTree,
     PaymentList, Totals,
 };
 use rand::rngs::StdRng;
@@ -51,26 +51,26 @@ fn draw_totals(
     network: &TestNetwork,
     payee_count: usize,
     payment_count: usize,
-) -> Vec<(MemberId, Totals)> {
-    let committee = &network.committee;
+) -> Vec<(AccountId, Totals)> {
+    let membership = &network.membership;
     let mut rng = StdRng::seed_from_u64(1);
-    let draw_payer_totals = |payer: MemberId| {
-        let mut totals = Totals::new(committee);
-        for _ in 0..payment_count / committee.member_count() {
-            let payee =
-                (payer.index() + rng.random_range(1..=payee_count)) % committee.member_count();
+    let draw_payer_totals = |payer: AccountId| {
+        let mut totals = Totals::new(membership);
+        for _ in 0..payment_count / membership.registry.account_count() {
+            let payee = (payer.index() + rng.random_range(1..=payee_count))
+                % membership.registry.account_count();
             totals
-                .add(MemberId(payee as u16), rng.random_range(1..=MAX_AMOUNT))
+                .add(AccountId(payee as u32), rng.random_range(1..=MAX_AMOUNT))
                 .expect("no overflow");
         }
         (payer, totals)
     };
-    committee.members().map(draw_payer_totals).collect()
+    membership.registry.accounts().map(draw_payer_totals).collect()
 }
 
 fn certify_totals(
     network: &TestNetwork,
-    totals: &[(MemberId, Totals)],
+    totals: &[(AccountId, Totals)],
     heads_per_certificate: usize,
 ) -> Vec<CutEntry> {
     let bundles: Vec<_> = totals.chunks(heads_per_certificate).collect();
@@ -93,9 +93,9 @@ fn certify_totals(
 }
 
 /// The ledger checks no chain links and no payments, so the heads have placeholders for those.
-fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<CutEntry> {
-    let committee = &network.committee;
-    let create_batch = |(payer, totals): &(MemberId, Totals)| {
+fn certify_bundle(network: &TestNetwork, payers: &[(AccountId, Totals)]) -> Vec<CutEntry> {
+    let membership = &network.membership;
+    let create_batch = |(payer, totals): &(AccountId, Totals)| {
         let header = Header {
             payer: *payer,
             index: 2,
@@ -113,7 +113,7 @@ fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<C
             },
         };
         Batch::new(
-            header.sign(committee, network.keys[payer.index()].as_ref()),
+            header.sign(membership, network.keys[payer.index()].as_ref()),
             PaymentList::new([]),
         )
     };
@@ -121,13 +121,13 @@ fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<C
     let mut leaves: Vec<_> = batches.iter().map(|batch| *batch.digest()).collect();
     leaves.resize(BUNDLE_SIZE, Digest::default());
     let tree = MerkleTree::new(leaves);
-    let message = Certificate::get_endorsed_message(committee, &tree.root());
-    let quorum = &network.keys[..committee.quorum_size()];
+    let message = Certificate::get_endorsed_message(membership, &tree.root());
+    let quorum = &network.keys[..membership.committee.quorum_size()];
     let shares: Vec<_> = quorum.iter().map(|keys| keys.endorse(&message)).collect();
     let certificate = Arc::new(Certificate::new(
         tree.root(),
-        committee.members().take(quorum.len()).collect(),
-        committee.verifier().aggregate_endorsements(&shares).expect("valid shares"),
+        membership.registry.accounts().take(quorum.len()).collect(),
+        membership.registry.verifier().aggregate_endorsements(&shares).expect("valid shares"),
     ));
     let create_entry = |(index, batch)| CutEntry {
         head: Arc::new(Head::new(batch, &certificate, &tree, index)),
@@ -141,9 +141,9 @@ fn measure_checkpoint(network: &TestNetwork, entries: Vec<CutEntry>) -> (usize, 
     let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
     let keys = network.keys[0].as_ref();
     let bytes =
-        encode(&SignedTransaction::sign(&network.committee, MemberId(0), keys, 0, checkpoint));
+        encode(&SignedTransaction::sign(&network.membership, AccountId(0), keys, 0, checkpoint));
     let mut times_ms = [(); RUN_COUNT].map(|()| {
-        let mut ledger = MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone());
+        let mut ledger = MemoryLedger::new(network.membership.clone(), network.ledger_keys.clone());
         let start = Instant::now();
         ledger.submit_transaction(decode(&bytes).expect("valid encoding")).expect("valid shape");
         assert_eq!(ledger.produce_block(0).view.checkpoint_height, 1);

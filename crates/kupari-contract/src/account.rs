@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SettledAccount, WriterRecord};
-use kupari_types::{Committee, Cut, Generation, MemberId, get_generation};
+use kupari_types::{AccountId, Cut, Generation, Membership, get_generation};
 
 use crate::ExecutionError;
 use crate::seal::Seal;
@@ -25,11 +25,11 @@ pub(crate) struct Flows {
 }
 
 impl Flows {
-    pub(crate) fn from_cut(committee: &Committee, cut: &Cut, member: MemberId) -> Self {
+    pub(crate) fn from_cut(membership: &Membership, cut: &Cut, member: AccountId) -> Self {
         Self {
             inflow: cut.get_inflow(member),
             outflow: cut.get_outflow(member),
-            withdrawals: cut.get_totals(member).get(committee.ledger_payee()),
+            withdrawals: cut.get_totals(member).get(membership.config.ledger_payee()),
             next_sequence: cut.get_next_sequence(member),
         }
     }
@@ -177,7 +177,7 @@ impl Account {
     }
 
     /// Updates the generation and a seal, because the `accepted` head of `member` has advanced.
-    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, member: MemberId) {
+    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, member: AccountId) {
         let index = accepted.get_index(member);
         // This is higher only if a restore has discarded a whole seal, whose header a member kept.
         let min_generation = get_generation(index) + Generation::from(self.seal.is_some());
@@ -222,7 +222,7 @@ impl Account {
         }
     }
 
-    pub(crate) fn create_view(&self, accepted: &Cut, member: MemberId) -> AccountView {
+    pub(crate) fn create_view(&self, accepted: &Cut, member: AccountId) -> AccountView {
         AccountView {
             status: self.status,
             is_slashed: self.is_slashed,

@@ -3,7 +3,7 @@
 //! The accepted cut is solvent, and so is an honest sender's. Their merge is then solvent too (see
 //! [`Cut`]), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
 
-use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry};
+use kupari_types::{CertificateVerifier, Cut, CutEntry, Membership};
 
 use crate::ExecutionError;
 use crate::account::Account;
@@ -13,7 +13,7 @@ use crate::account::Account;
 /// An entry that is not ahead of `accepted` is not even verified, so the work is proportional to
 /// what the checkpoint adds.
 pub(crate) fn merge_entries(
-    committee: &Committee,
+    membership: &Membership,
     verifier: &mut CertificateVerifier,
     accepted: &mut Cut,
     accounts: &mut [Account],
@@ -27,7 +27,7 @@ pub(crate) fn merge_entries(
     }
     let mut merged = accepted.clone();
     for entry in &new_entries {
-        entry.verify(committee, verifier)?;
+        entry.verify(membership, verifier)?;
         if !merged.is_monotonic(entry) {
             return Err(ExecutionError::ShrunkTotals(entry.payer()));
         }

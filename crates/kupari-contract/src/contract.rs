@@ -10,7 +10,7 @@ use kupari_types::ledger::{
     SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{
-    CertificateVerifier, Committee, Cut, CutEntry, CutError, Digest, Generation, MemberId,
+    AccountId, CertificateVerifier, Cut, CutEntry, CutError, Digest, Generation, Membership,
 };
 
 use crate::account::Account;
@@ -30,9 +30,9 @@ pub enum ExecutionError {
     #[error(transparent)]
     InvalidEntry(#[from] CutError),
     #[error("a total of payer {0} is smaller than in the accepted cut")]
-    ShrunkTotals(MemberId),
+    ShrunkTotals(AccountId),
     #[error("merged cut is insolvent: outflow of payer {payer} is {outflow}, limit is {limit}")]
-    Insolvent { payer: MemberId, outflow: u128, limit: u128 },
+    Insolvent { payer: AccountId, outflow: u128, limit: u128 },
     #[error("invalid fraud proof: {0}")]
     InvalidProof(#[from] FraudProofError),
     #[error("generation {0} has not started, or is the last that a chain can have")]
@@ -44,7 +44,7 @@ pub enum ExecutionError {
     #[error("id was already used with an amount of {earlier_amount} minor units")]
     IdConflict { earlier_amount: u64 },
     #[error("id was already used for a credit to the member with index {earlier_member}")]
-    MemberConflict { earlier_member: MemberId },
+    MemberConflict { earlier_member: AccountId },
     #[error("amount is {amount} minor units, but the wallet has only {wallet}")]
     InsufficientWallet { amount: u64, wallet: u128 },
     #[error("the member has made its {quota} deposits, and gets one more per {block_count} blocks")]
@@ -91,7 +91,7 @@ pub struct ExecutedBlock {
 
 /// The ledger's rules. The next state depends only on the state, the time and the transactions.
 pub struct Contract {
-    pub(crate) committee: Arc<Committee>,
+    pub(crate) membership: Arc<Membership>,
     /// The ledger's key, which certifies the outcome of a seal. Its signatures are deterministic.
     pub(crate) signer: Arc<dyn Signer>,
     pub(crate) verifier: CertificateVerifier,
@@ -101,17 +101,17 @@ pub struct Contract {
 
 impl Contract {
     /// Returns the contract before its first block.
-    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
-        let view = LedgerView::from_genesis(&committee);
-        Self::from_view(committee, signer, &view, Vec::new())
+    pub fn new(membership: Arc<Membership>, signer: Arc<dyn Signer>) -> Self {
+        let view = LedgerView::from_genesis(&membership);
+        Self::from_view(membership, signer, &view, Vec::new())
     }
 
-    /// Resumes from a `view` that a contract of the same `committee` produced, and those of the
+    /// Resumes from a `view` that a contract of the same `membership` produced, and those of the
     /// `earlier_transfers` up to it that are known.
     ///
     /// The accepted cut is empty, so a `view` with accepted heads needs [`Contract::rebuild`].
     pub fn from_view(
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         signer: Arc<dyn Signer>,
         view: &LedgerView,
         earlier_transfers: Vec<WalletTransfer>,
@@ -125,7 +125,7 @@ impl Contract {
             is_halted: view.is_halted,
             forfeited: view.forfeited,
             accounts: view.accounts.iter().map(Account::from_view).collect(),
-            accepted: Cut::new(&committee),
+            accepted: Cut::new(&membership),
             settlements: SettlementQueue {
                 count: view.settlement_count,
                 time_ms: view.time_ms,
@@ -133,18 +133,18 @@ impl Contract {
             },
             legacy_restore: v7::RestoreState::default(),
         };
-        Self::from_state(committee, signer, state, merge_transfers(earlier_transfers, view))
+        Self::from_state(membership, signer, state, merge_transfers(earlier_transfers, view))
     }
 
-    /// Resumes from the `state` and `transfers` of a contract of the same `committee`.
+    /// Resumes from the `state` and `transfers` of a contract of the same `membership`.
     pub fn from_state(
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         signer: Arc<dyn Signer>,
         state: ContractState,
         transfers: Vec<WalletTransfer>,
     ) -> Self {
-        let verifier = CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self { committee, signer, verifier, state, transfers: TransferLog::new(transfers) }
+        let verifier = CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY);
+        Self { membership, signer, verifier, state, transfers: TransferLog::new(transfers) }
     }
 
     /// Returns the state, for storage.
@@ -181,7 +181,7 @@ impl Contract {
     /// Returns the public state after the latest block.
     pub fn create_view(&self) -> LedgerView {
         let state = &self.state;
-        let accounts = self.committee.members().zip(&state.accounts);
+        let accounts = self.membership.registry.accounts().zip(&state.accounts);
         LedgerView {
             height: state.height,
             time_ms: state.time_ms,
@@ -224,7 +224,7 @@ impl Contract {
             }
             statuses.push(TransactionStatus { id, outcome });
         }
-        self.state.block_digest = block.compute_digest(&self.committee);
+        self.state.block_digest = block.compute_digest(&self.membership);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
             self.finish_seals();
@@ -237,13 +237,13 @@ impl Contract {
 
     /// Returns whether the state changed. On an error it did not.
     fn execute_transaction(&mut self, signed: &SignedTransaction) -> Result<bool, ExecutionError> {
-        let closing_height = compute_closing_height(&self.committee, self.state.height);
+        let closing_height = compute_closing_height(&self.membership, self.state.height);
         let (height, accounts) = (self.state.height, &mut self.state.accounts);
         let get_sender = || signed.sender().expect("only fraud proofs are unsigned");
         match &signed.transaction {
             Transaction::SubmitCheckpoint { entries, .. } => self.merge_checkpoint(entries),
             Transaction::SubmitFraudProof(proof) => {
-                proof.verify(&self.committee, &mut self.verifier)?;
+                proof.verify(&self.membership, &mut self.verifier)?;
                 Ok(self.slash_offenders(proof, signed.sender()))
             }
             Transaction::RequestSeal { generation } => self.request_seal(get_sender(), *generation),
@@ -292,9 +292,9 @@ impl Contract {
         entries: &[CutEntry],
     ) -> Result<bool, ExecutionError> {
         let ContractState { accepted, accounts, .. } = &mut self.state;
-        let (committee, verifier) = (&self.committee, &mut self.verifier);
+        let (membership, verifier) = (&self.membership, &mut self.verifier);
         let has_advanced =
-            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries)?;
+            checkpoint::merge_entries(membership, verifier, accepted, accounts, entries)?;
         if has_advanced {
             self.state.checkpoint_height = self.state.height;
         }
@@ -321,9 +321,9 @@ impl Contract {
     pub(crate) fn slash_offenders(
         &mut self,
         proof: &FraudProof,
-        reporter: Option<MemberId>,
+        reporter: Option<AccountId>,
     ) -> bool {
-        let closing_height = compute_closing_height(&self.committee, self.state.height);
+        let closing_height = compute_closing_height(&self.membership, self.state.height);
         let state = &mut self.state;
         let bonds: Vec<u64> = (proof.get_offenders().iter())
             .filter_map(|offender| {
@@ -349,7 +349,7 @@ impl Contract {
         let ContractState { height, time_ms, .. } = self.state;
         let ContractState { accounts, accepted, settlements, .. } = &mut self.state;
         let cut = settlements.pop_matured_cut(height, time_ms);
-        for (member, account) in self.committee.members().zip(accounts.iter_mut()) {
+        for (member, account) in self.membership.registry.accounts().zip(accounts.iter_mut()) {
             if let Some(cut) = &cut {
                 account.mature_flows(cut.flows[member.index()]);
             }
@@ -379,11 +379,11 @@ impl Contract {
         let ContractState { accepted, settlements, .. } = &mut self.state;
         settlements.is_window_due |= checkpoint_height == height
             || have_funds_moved && !has_settled && settlements.pending.is_empty();
-        settlements.start_window(&self.committee, accepted, checkpoint_height, height)
+        settlements.start_window(&self.membership, accepted, checkpoint_height, height)
     }
 }
 
 /// Returns the end of a closing window that starts in the block at `height`.
-pub(crate) fn compute_closing_height(committee: &Committee, height: u64) -> u64 {
-    height.saturating_add(committee.genesis().parameters.closing_window_blocks)
+pub(crate) fn compute_closing_height(membership: &Membership, height: u64) -> u64 {
+    height.saturating_add(membership.config.genesis().parameters.closing_window_blocks)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::ledger::api::{DepositList, DepositQuery, DepositTotal, MAX_DEPOSIT_LIMIT};
 use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
 
@@ -18,15 +18,15 @@ impl DepositIndex {
     /// Adds the new ones of `transfers`, which are all up to `view`.
     pub fn extend(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         view: &LedgerView,
         transfers: &[WalletTransfer],
     ) {
-        self.deposits.resize_with(committee.member_count(), Arc::default);
+        self.deposits.resize_with(membership.registry.account_count(), Arc::default);
         let transfers = &transfers[std::mem::replace(&mut self.transfer_count, transfers.len())..];
         let is_deposit = |transfer: &&WalletTransfer| transfer.kind == TransferKind::Deposit;
-        let mut known_totals = Vec::from_iter(committee.members().map(|member| {
-            let opening_deposit = committee.genesis().members[member.index()].deposit_minor;
+        let mut known_totals = Vec::from_iter(membership.registry.accounts().map(|member| {
+            let opening_deposit = membership.config.genesis().members[member.index()].deposit_minor;
             self.get_total(member.index()) + u128::from(opening_deposit)
         }));
         for deposit in transfers.iter().filter(is_deposit) {
@@ -59,7 +59,7 @@ impl DepositIndex {
 
     /// Answers `query`, unless its member is out of range.
     pub fn list_deposits(&self, query: DepositQuery) -> Option<DepositList> {
-        let deposits = self.deposits.get(usize::from(query.member))?;
+        let deposits = self.deposits.get(query.member.index())?;
         let start = deposits.partition_point(|deposit| deposit.total <= query.after_total);
         let page = deposits[start..].iter().take(MAX_DEPOSIT_LIMIT).copied();
         let deposits = page.take_while(|deposit| deposit.height <= query.block_height).collect();
@@ -70,13 +70,14 @@ impl DepositIndex {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Digest, MemberId};
+    use kupari_types::{AccountId, Digest};
 
     use super::*;
 
     #[test]
     fn forgotten_deposits_are_one_sum_between_the_known_ones() {
-        let (committee, mut index) = (TestNetwork::new(4, 100).committee, DepositIndex::default());
+        let (membership, mut index) =
+            (TestNetwork::new(4, 100).membership, DepositIndex::default());
         let transfers = [
             (1, TransferKind::Deposit, 1),
             (0, TransferKind::Credit, 0),
@@ -86,18 +87,23 @@ mod tests {
         ]
         .map(|(height, kind, amount)| WalletTransfer {
             height,
-            member: MemberId(0),
+            member: AccountId(0),
             kind,
             id: Digest::default(),
             amount,
         });
-        let mut view = LedgerView::from_genesis(&committee);
+        let mut view = LedgerView::from_genesis(&membership);
         for (transfer_count, amount) in [(4, 321), (5, 4_000), (5, 0)] {
             view.accounts[0].deposited += amount;
-            index.extend(&committee, &view, &transfers[..transfer_count]);
+            index.extend(&membership, &view, &transfers[..transfer_count]);
         }
         let list_totals = |member, after_total, block_height| {
-            let query = DepositQuery { member, after_total, block_run_id: 0, block_height };
+            let query = DepositQuery {
+                member: AccountId(member),
+                after_total,
+                block_run_id: 0,
+                block_height,
+            };
             let list = index.list_deposits(query)?;
             Some(Vec::from_iter(list.deposits.iter().map(|deposit| deposit.total)))
         };

@@ -6,7 +6,7 @@
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::Transaction;
-use kupari_types::{Committee, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
+use kupari_types::{MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, Membership};
 
 /// The largest encoded block. The three lanes together stay below it.
 pub const MAX_BLOCK_BYTES: usize = 16 << 20;
@@ -81,9 +81,9 @@ impl Limits {
         MAX_ENVELOPE_BYTES + get_encoded_size(transaction)
     }
 
-    /// Returns the limits for `committee`.
-    pub fn from_committee(committee: &Committee) -> Self {
-        Self::new(committee.member_count())
+    /// Returns the limits for `membership`.
+    pub fn from_membership(membership: &Membership) -> Self {
+        Self::new(membership.registry.account_count())
     }
 
     /// Returns the largest number of blocks until a member's oldest queued checkpoint executes,

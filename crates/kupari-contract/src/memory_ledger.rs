@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::TransactionStatus;
 use kupari_types::ledger::{LedgerView, SignedTransaction};
@@ -11,7 +11,7 @@ use crate::{AdmissionError, AuthenticatedTransaction, Contract, ExecutedBlock, M
 
 /// The [`Mempool`] and [`Contract`] of the ledger process, without its storage and network.
 pub struct MemoryLedger {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     contract: Contract,
     mempool: Mempool,
     view: Arc<LedgerView>,
@@ -19,14 +19,14 @@ pub struct MemoryLedger {
 
 impl MemoryLedger {
     /// Returns the ledger before its first block.
-    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
-        Self::from_contract(committee.clone(), Contract::new(committee, signer))
+    pub fn new(membership: Arc<Membership>, signer: Arc<dyn Signer>) -> Self {
+        Self::from_contract(membership.clone(), Contract::new(membership, signer))
     }
 
-    /// Returns the ledger after the latest block of `contract`, which belongs to `committee`.
-    pub fn from_contract(committee: Arc<Committee>, contract: Contract) -> Self {
+    /// Returns the ledger after the latest block of `contract`, which belongs to `membership`.
+    pub fn from_contract(membership: Arc<Membership>, contract: Contract) -> Self {
         let view = Arc::new(contract.create_view());
-        Self { mempool: Mempool::new(committee.clone(), view.clone()), committee, contract, view }
+        Self { mempool: Mempool::new(membership.clone(), view.clone()), membership, contract, view }
     }
 
     /// Authenticates and queues `signed`.
@@ -34,7 +34,7 @@ impl MemoryLedger {
         &mut self,
         signed: SignedTransaction,
     ) -> Result<TransactionStatus, AdmissionError> {
-        self.mempool.admit_transaction(AuthenticatedTransaction::new(&self.committee, signed)?)
+        self.mempool.admit_transaction(AuthenticatedTransaction::new(&self.membership, signed)?)
     }
 
     /// Executes the next block at `time_ms`, in milliseconds since the Unix epoch.
@@ -47,7 +47,7 @@ impl MemoryLedger {
 
     /// Loses what a restart of the ledger process loses: the queue and the outcomes.
     pub fn restart(&mut self) {
-        self.mempool = Mempool::new(self.committee.clone(), self.view.clone());
+        self.mempool = Mempool::new(self.membership.clone(), self.view.clone());
     }
 
     /// Returns the public state after the latest block.

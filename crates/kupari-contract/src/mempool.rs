@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{LedgerView, Transaction};
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 
 use self::checkpoint_lane::CheckpointLane;
 use self::proof_lane::ProofLane;
@@ -46,16 +46,16 @@ pub struct Mempool {
 
 impl Mempool {
     /// Returns an empty mempool for the block after `view`.
-    pub fn new(committee: Arc<Committee>, view: Arc<LedgerView>) -> Self {
+    pub fn new(membership: Arc<Membership>, view: Arc<LedgerView>) -> Self {
         Self {
             start_height: view.height,
             view,
             outcomes: HashMap::new(),
             credits: Vec::new(),
-            account_transactions: vec![Vec::new(); committee.member_count()],
-            checkpoints: CheckpointLane::new(&committee),
-            seals: SealLane::new(&committee),
-            proofs: ProofLane::new(committee),
+            account_transactions: vec![Vec::new(); membership.registry.account_count()],
+            checkpoints: CheckpointLane::new(&membership),
+            seals: SealLane::new(&membership),
+            proofs: ProofLane::new(membership),
         }
     }
 
@@ -106,7 +106,7 @@ impl Mempool {
             }
             (_, Some(sender)) => {
                 let (queue, quota) = match sender {
-                    MemberId::ISSUER => (&mut self.credits, CREDITS_PER_BLOCK),
+                    AccountId::ISSUER => (&mut self.credits, CREDITS_PER_BLOCK),
                     _ => (
                         &mut self.account_transactions[sender.index()],
                         ACCOUNT_TRANSACTIONS_PER_MEMBER,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{AccountStatus, LedgerView, WalletTransfer};
 use kupari_types::{
-    CertificateVerifier, Committee, Cut, CutEntry, CutError, MemberId, get_generation,
+    AccountId, CertificateVerifier, Cut, CutEntry, CutError, Membership, get_generation,
 };
 
 use crate::Contract;
@@ -19,11 +19,11 @@ use crate::contract::{VERIFIED_CERTIFICATE_CAPACITY, compute_closing_height};
 /// The heads lack a seal, or a settled payment, from or to this member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the heads lack a seal or a settled payment of member {0}")]
-pub struct IncompleteCut(pub MemberId);
+pub struct IncompleteCut(pub AccountId);
 
 /// Verified heads from any number of cuts.
 pub struct HeadPool {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     verifier: CertificateVerifier,
     /// By payer, and then by index.
     entries: Vec<BTreeMap<u64, CutEntry>>,
@@ -31,11 +31,11 @@ pub struct HeadPool {
 
 impl HeadPool {
     /// Returns an empty pool.
-    pub fn new(committee: Arc<Committee>) -> Self {
+    pub fn new(membership: Arc<Membership>) -> Self {
         Self {
-            verifier: CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY),
-            entries: vec![BTreeMap::new(); committee.member_count()],
-            committee,
+            verifier: CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY),
+            entries: vec![BTreeMap::new(); membership.registry.account_count()],
+            membership,
         }
     }
 
@@ -45,7 +45,7 @@ impl HeadPool {
         if self.entries.get(payer).is_some_and(|entries| entries.contains_key(&index)) {
             return Ok(false);
         }
-        entry.verify(&self.committee, &mut self.verifier)?;
+        entry.verify(&self.membership, &mut self.verifier)?;
         Ok(self.entries[payer].insert(index, entry.clone()).is_none())
     }
 
@@ -54,14 +54,16 @@ impl HeadPool {
     pub fn select_solvent_cut(&self, view: &LedgerView) -> Cut {
         let mut chains = Vec::from_iter(self.entries.iter().map(|it| Vec::from_iter(it.values())));
         loop {
-            let mut cut = Cut::new(&self.committee);
+            let mut cut = Cut::new(&self.membership);
             for entry in chains.iter().filter_map(|chain| chain.last()) {
                 cut.merge_entry(entry);
             }
-            let insolvent_payers = Vec::from_iter(self.committee.members().filter(|&payer| {
-                let limit = view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
-                cut.get_outflow(payer) > limit
-            }));
+            let insolvent_payers =
+                Vec::from_iter(self.membership.registry.accounts().filter(|&payer| {
+                    let limit =
+                        view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
+                    cut.get_outflow(payer) > limit
+                }));
             if insolvent_payers.is_empty() {
                 return cut;
             }
@@ -83,9 +85,9 @@ impl Contract {
         heads: &HeadPool,
         earlier_transfers: Vec<WalletTransfer>,
     ) -> Result<Self, IncompleteCut> {
-        let (committee, cut) = (&heads.committee, heads.select_solvent_cut(view));
-        let mut contract = Self::from_view(committee.clone(), signer, view, earlier_transfers);
-        for (payer, account) in committee.members().zip(&view.accounts) {
+        let (membership, cut) = (&heads.membership, heads.select_solvent_cut(view));
+        let mut contract = Self::from_view(membership.clone(), signer, view, earlier_transfers);
+        for (payer, account) in membership.registry.accounts().zip(&view.accounts) {
             if get_generation(cut.get_index(payer)) < get_generation(account.accepted_index)
                 || account.status == AccountStatus::Closed
                     && cut.get_outflow(payer) < account.accepted_outflow
@@ -102,7 +104,7 @@ impl Contract {
     /// window in it, and each seal that is under way starts again.
     pub fn start_restore(&mut self, epoch: u64) {
         let (height, state) = (self.state.height, &mut self.state);
-        let closing_height = compute_closing_height(&self.committee, height);
+        let closing_height = compute_closing_height(&self.membership, height);
         state.accounts.iter_mut().for_each(|account| account.restart_seal(height, closing_height));
         state.lineage.mark_restore(height + 1, epoch);
         state.checkpoint_height = height + 1;
@@ -110,9 +112,9 @@ impl Contract {
     }
 
     /// Returns a member with matured flows that the accepted cut lacks.
-    pub(crate) fn find_uncovered_member(&self) -> Option<MemberId> {
-        self.committee.members().find(|&member| {
-            let accepted = Flows::from_cut(&self.committee, &self.state.accepted, member);
+    pub(crate) fn find_uncovered_member(&self) -> Option<AccountId> {
+        self.membership.registry.accounts().find(|&member| {
+            let accepted = Flows::from_cut(&self.membership, &self.state.accepted, member);
             !accepted.covers(&self.state.accounts[member.index()].matured)
         })
     }

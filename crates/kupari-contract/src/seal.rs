@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{FraudProof, Reservation, SealView};
-use kupari_types::{Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberId, MemberSet};
+use kupari_types::{AccountId, Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberSet};
 
 use crate::{Contract, ExecutionError};
 
@@ -45,7 +45,7 @@ impl Seal {
     }
 
     /// Drops the candidates that the new accepted head of `payer` decides.
-    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, payer: MemberId) {
+    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, payer: AccountId) {
         self.candidates = select_descendants(&self.candidates, accepted, payer).to_vec();
     }
 }
@@ -54,7 +54,7 @@ impl Contract {
     /// Starts sealing `generation`, unless that has happened. Returns whether it did.
     pub(crate) fn request_seal(
         &mut self,
-        payer: MemberId,
+        payer: AccountId,
         generation: Generation,
     ) -> Result<bool, ExecutionError> {
         let (height, account) = (self.state.height, &mut self.state.accounts[payer.index()]);
@@ -77,8 +77,8 @@ impl Contract {
     /// Returns whether the state changed.
     pub(crate) fn add_locks(
         &mut self,
-        sender: MemberId,
-        payer: MemberId,
+        sender: AccountId,
+        payer: AccountId,
         head: Option<&CutEntry>,
         batches: &[Arc<Batch>],
     ) -> Result<bool, ExecutionError> {
@@ -116,7 +116,7 @@ impl Contract {
     /// accepted head, up to its first skip.
     fn select_valid_batches<'a>(
         &self,
-        payer: MemberId,
+        payer: AccountId,
         batches: &'a [Arc<Batch>],
     ) -> &'a [Arc<Batch>] {
         let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer.index()]);
@@ -127,7 +127,7 @@ impl Contract {
             !batch.header().is_skip()
                 && batch.has_valid_payees()
                 && batch.header().outflow <= outflow_limit
-                && batch.signed().verify(&self.committee)
+                && batch.signed().verify(&self.membership)
                 && tip.check_extension(batch).map(|next| tip = next).is_ok()
         });
         &batches[..valid.count()]
@@ -136,8 +136,8 @@ impl Contract {
     /// Counts the `reports` of `sender`. Returns whether one was new.
     pub(crate) fn add_reports(
         &mut self,
-        sender: MemberId,
-        reports: &[(MemberId, Generation)],
+        sender: AccountId,
+        reports: &[(AccountId, Generation)],
     ) -> bool {
         let mut has_changed = false;
         for &(payer, generation) in reports {
@@ -151,15 +151,15 @@ impl Contract {
 
     /// Ends the seals that have enough reports, or whose closing window ends in this block.
     pub(crate) fn finish_seals(&mut self) {
-        let (committee, height) = (self.committee.clone(), self.state.height);
-        let window = committee.genesis().parameters.closing_window_blocks;
-        for payer in committee.members() {
+        let (membership, height) = (self.membership.clone(), self.state.height);
+        let window = membership.config.genesis().parameters.closing_window_blocks;
+        for payer in membership.registry.accounts() {
             let Some(seal) = &self.state.accounts[payer.index()].seal else { continue };
             // A block that a restore has missed may have ended this seal, and any single member may
             // have saved its payments.
             let required_count = match self.state.lineage.has_restore_at(seal.start_height + 1) {
-                true => committee.member_count(),
-                false => committee.quorum_size(),
+                true => membership.registry.account_count(),
+                false => membership.committee.quorum_size(),
             };
             if seal.reporters.len() >= required_count
                 || seal.start_height.saturating_add(window) <= height
@@ -169,7 +169,7 @@ impl Contract {
         }
     }
 
-    fn finish_seal(&mut self, payer: MemberId) {
+    fn finish_seal(&mut self, payer: AccountId) {
         let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
         let account = &mut state.accounts[payer.index()];
         account.seal = None;
@@ -182,13 +182,13 @@ impl Contract {
     }
 
     /// Returns the outcome of the seal of `payer` if it ends in this block. A fork has none.
-    fn create_seal_entry(&self, payer: MemberId) -> Option<CutEntry> {
+    fn create_seal_entry(&self, payer: AccountId) -> Option<CutEntry> {
         let account = &self.state.accounts[payer.index()];
         let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
         let candidates = seal.candidates.iter().map(Arc::as_ref);
         let tip = self.state.accepted.get_tip(payer).append_checked(candidates);
         let header = tip.create_seal_header(account.generation, self.state.height);
-        let head = Arc::new(Head::sign_seal(&self.committee, self.signer.as_ref(), header));
+        let head = Arc::new(Head::sign_seal(&self.membership, self.signer.as_ref(), header));
         Some(CutEntry { head, totals: Arc::new(tip.totals().clone()) })
     }
 }
@@ -198,7 +198,7 @@ impl Contract {
 fn select_descendants<'a>(
     batches: &'a [Arc<Batch>],
     cut: &Cut,
-    payer: MemberId,
+    payer: AccountId,
 ) -> &'a [Arc<Batch>] {
     let is_child = |batch: &Arc<Batch>| batch.header().previous == *cut.get_head_digest(payer);
     &batches[batches.iter().position(is_child).unwrap_or(batches.len())..]

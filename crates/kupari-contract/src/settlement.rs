@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{LedgerView, SettledAccount, SettlementBlock};
-use kupari_types::{Committee, Cut, Parameters};
+use kupari_types::{Cut, Membership, Parameters};
 
 use crate::account::Flows;
 
@@ -64,22 +64,22 @@ impl SettlementQueue {
     /// whether it did.
     pub(crate) fn start_window(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         accepted: &Cut,
         checkpoint_height: u64,
         height: u64,
     ) -> bool {
-        let parameters = committee.genesis().parameters;
+        let parameters = membership.config.genesis().parameters;
         let is_within_quota =
             is_within_quota(&parameters, self.count + self.pending.len() as u64, height);
         if !(is_within_quota && std::mem::take(&mut self.is_window_due)) {
             return false;
         }
-        let create_flows = |member| Flows::from_cut(committee, accepted, member);
+        let create_flows = |member| Flows::from_cut(membership, accepted, member);
         self.pending.push_back(PendingCut {
             checkpoint_height,
             maturity_height: height.saturating_add(parameters.challenge_window_blocks),
-            flows: committee.members().map(create_flows).collect(),
+            flows: membership.registry.accounts().map(create_flows).collect(),
         });
         true
     }

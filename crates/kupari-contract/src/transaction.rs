@@ -3,7 +3,7 @@
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{FraudProofError, SignedTransaction, Transaction};
 use kupari_types::{
-    Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MemberId,
+    AccountId, CutEntry, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, Membership,
 };
 
 use crate::Limits;
@@ -17,11 +17,11 @@ pub enum AdmissionError {
     #[error("only a fraud proof may be unsigned")]
     Unsigned,
     #[error("signature is not valid for member {0} of this network")]
-    InvalidSignature(MemberId),
+    InvalidSignature(AccountId),
     #[error("a credit needs the signature of this network's issuer")]
     NotIssuer,
     #[error("member {0} does not exist")]
-    UnknownMember(MemberId),
+    UnknownMember(AccountId),
     #[error("entries and reports must name members in increasing order")]
     UnorderedPayers,
     #[error("locks must be one window of one payer, in a transaction of their own")]
@@ -49,13 +49,13 @@ impl AuthenticatedTransaction {
     }
 
     /// Checks the size, the shape and the signature of `signed`.
-    pub fn new(committee: &Committee, signed: SignedTransaction) -> Result<Self, AdmissionError> {
+    pub fn new(membership: &Membership, signed: SignedTransaction) -> Result<Self, AdmissionError> {
         let byte_count = get_encoded_size(&signed);
-        let max_bytes = Limits::from_committee(committee).max_transaction_bytes;
+        let max_bytes = Limits::from_membership(membership).max_transaction_bytes;
         if byte_count > max_bytes {
             return Err(AdmissionError::TooLarge { max_bytes });
         }
-        let id = signed.compute_id(committee);
+        let id = signed.compute_id(membership);
         match (&signed.transaction, signed.authorization) {
             (Transaction::SubmitFraudProof(_), None) => {}
             (_, None) => return Err(AdmissionError::Unsigned),
@@ -64,34 +64,36 @@ impl AuthenticatedTransaction {
                 | Transaction::AliasedTransfer { credited_member: Some(member), .. }),
                 Some((sender, signature)),
             ) => {
-                let issuer_key = committee.genesis().get_issuer_key();
-                if sender != MemberId::ISSUER || !issuer_key.verify(&id, &signature) {
+                let issuer_key = membership.config.genesis().get_issuer_key();
+                if sender != AccountId::ISSUER || !issuer_key.verify(&id, &signature) {
                     return Err(AdmissionError::NotIssuer);
                 }
-                if !committee.contains(member) {
+                if !membership.registry.contains(member) {
                     return Err(AdmissionError::UnknownMember(member));
                 }
             }
             (_, Some((sender, signature))) => {
-                if !committee.verifier().verify_signatures(&[(sender, id, signature)]) {
+                if !membership.registry.verifier().verify_signatures(&[(sender, id, signature)]) {
                     return Err(AdmissionError::InvalidSignature(sender));
                 }
             }
         }
-        check_shape(committee, &signed.transaction)?;
+        check_shape(membership, &signed.transaction)?;
         Ok(Self { id, byte_count, signed })
     }
 }
 
 /// Checks that every payer in `transaction` is a member, and that its lists are bounded.
-fn check_shape(committee: &Committee, transaction: &Transaction) -> Result<(), AdmissionError> {
+fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(), AdmissionError> {
     let (are_payers_ordered, are_locks_valid) = match transaction {
-        Transaction::SubmitCheckpoint { entries, locks } => {
-            (committee.are_ordered_members(entries.iter().map(CutEntry::payer)), locks.is_empty())
-        }
-        Transaction::ReportSeals(reports) => {
-            (committee.are_ordered_members(reports.iter().map(|&(payer, _)| payer)), true)
-        }
+        Transaction::SubmitCheckpoint { entries, locks } => (
+            membership.registry.are_ordered_accounts(entries.iter().map(CutEntry::payer)),
+            locks.is_empty(),
+        ),
+        Transaction::ReportSeals(reports) => (
+            membership.registry.are_ordered_accounts(reports.iter().map(|&(payer, _)| payer)),
+            true,
+        ),
         Transaction::SubmitLocks { payer, head, batches } => {
             let payment_count: usize =
                 batches.iter().map(|batch| batch.payments().iter().len()).sum();
@@ -99,7 +101,7 @@ fn check_shape(committee: &Committee, transaction: &Transaction) -> Result<(), A
                 batches.len() <= MAX_LOCKED_HEADERS && payment_count <= MAX_LOCKED_PAYMENTS;
             (
                 true,
-                committee.contains(*payer)
+                membership.registry.contains(*payer)
                     && is_window
                     && head.iter().all(|head| head.payer() == *payer),
             )

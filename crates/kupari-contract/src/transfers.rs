@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 
 use crate::ExecutionError;
 
@@ -18,14 +18,14 @@ const BLOCKS_PER_DEPOSIT: u64 = 10;
 /// No executed transfer has an amount of 0.
 const FORGOTTEN_TRANSFER: WalletTransfer = WalletTransfer {
     height: 0,
-    member: MemberId(0),
+    member: AccountId(0),
     kind: TransferKind::Credit,
     id: Digest([0; 32]),
     amount: 0,
 };
 
 /// Identifies a transfer within one chain.
-type TransferKey = (MemberId, TransferKind, Digest);
+type TransferKey = (AccountId, TransferKind, Digest);
 
 /// Returns the member, kind and id of `transfer`, which identify it within one chain.
 fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
@@ -51,11 +51,11 @@ pub(crate) fn merge_transfers(
 #[derive(Default)]
 pub(crate) struct TransferLog {
     transfers: Vec<WalletTransfer>,
-    amounts: HashMap<(MemberId, TransferKind, Digest), u64>,
+    amounts: HashMap<(AccountId, TransferKind, Digest), u64>,
     /// The issuer sends every credit, so its ids are unique across members. Earlier releases
     /// executed one id for several members, which is why `amounts` has the member in its key.
-    credited_members: HashMap<Digest, MemberId>,
-    deposit_counts: HashMap<MemberId, u64>,
+    credited_members: HashMap<Digest, AccountId>,
+    deposit_counts: HashMap<AccountId, u64>,
 }
 
 impl TransferLog {
@@ -90,7 +90,7 @@ impl TransferLog {
     }
 
     /// Returns whether an executed transfer has taken `id` for `member` and `kind`.
-    pub(crate) fn is_used(&self, member: MemberId, kind: TransferKind, id: Digest) -> bool {
+    pub(crate) fn is_used(&self, member: AccountId, kind: TransferKind, id: Digest) -> bool {
         match kind {
             TransferKind::Deposit => self.amounts.contains_key(&(member, kind, id)),
             TransferKind::Credit => self.credited_members.contains_key(&id),

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::v1::NodeSet;
 use kupari_types::ledger::{AccountStatus, Lineage, Reservation, TransferKind, WalletTransfer};
-use kupari_types::{Committee, Cut, Digest};
+use kupari_types::{Cut, Digest, Membership};
 
 use crate::Contract;
 use crate::account::{self, Flows};
@@ -52,9 +52,9 @@ impl ContractState {
     ///
     /// Every closing or closed account gets a seal with a whole closing window, whose outcome
     /// replaces its reservation.
-    pub fn migrate(self, committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Contract {
+    pub fn migrate(self, membership: Arc<Membership>, signer: Arc<dyn Signer>) -> Contract {
         let mut transfers = Vec::new();
-        for (member, account) in committee.members().zip(&self.accounts) {
+        for (member, account) in membership.registry.accounts().zip(&self.accounts) {
             for &(id, amount) in &account.recent_deposits {
                 let kind = TransferKind::Deposit;
                 transfers.push(WalletTransfer { height: 0, member, kind, id, amount });
@@ -65,13 +65,13 @@ impl ContractState {
             rewarded: account.rewarded,
             is_slashed: account.is_slashed,
             status: account.status,
-            wallet: committee.genesis().get_opening_wallet(),
+            wallet: membership.config.genesis().get_opening_wallet(),
             deposited: account.deposited,
             released: account.released,
             bond: account.bond,
             closing_height: account
                 .closing_height
-                .and(Some(compute_closing_height(&committee, self.height))),
+                .and(Some(compute_closing_height(&membership, self.height))),
             generation: account.closing_height.is_some().into(),
             seal: account.closing_height.map(|_| Seal::new(self.height)),
             next_request_height: 0,
@@ -96,6 +96,6 @@ impl ContractState {
             },
             legacy_restore: Default::default(),
         };
-        Contract::from_state(committee, signer, state, transfers)
+        Contract::from_state(membership, signer, state, transfers)
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::WalletTransfer;
-use kupari_types::{Batch, CutEntry, MemberId};
+use kupari_types::{AccountId, Batch, CutEntry};
 
 use crate::Contract;
 
@@ -17,13 +17,13 @@ use crate::Contract;
 pub struct RestoreState {
     /// Accepted heads that no member may hold.
     pub backup_entries: Vec<CutEntry>,
-    backup_candidates: BTreeMap<MemberId, Vec<Arc<Batch>>>,
-    interrupted_payers: Vec<MemberId>,
-    sealed_outflows: BTreeMap<MemberId, u128>,
+    backup_candidates: BTreeMap<AccountId, Vec<Arc<Batch>>>,
+    interrupted_payers: Vec<AccountId>,
+    sealed_outflows: BTreeMap<AccountId, u128>,
     /// Deposits of discarded blocks that their wallets could not fund. They are in no balance.
     pub pending_transfers: Vec<WalletTransfer>,
     #[borsh(deserialize_with = "decode_suffix")]
-    discarded_withdrawals: BTreeMap<MemberId, u128>,
+    discarded_withdrawals: BTreeMap<AccountId, u128>,
 }
 
 /// Decodes the rest of `reader`, which is empty in a state of a format version without that field.

@@ -12,7 +12,7 @@ use kupari_protocol::message::{AggregationMessage, PeerMessage};
 use kupari_protocol::scheduler::Traffic;
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Certificate, Committee, Digest, MemberId};
+use kupari_types::{AccountId, Certificate, Digest, Membership};
 use tokio::net::TcpListener;
 use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
@@ -26,25 +26,25 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct LinkedMember {
     keys: Arc<SecretKeys>,
-    outbox: mpsc::UnboundedSender<(MemberId, Traffic, Vec<u8>)>,
+    outbox: mpsc::UnboundedSender<(AccountId, Traffic, Vec<u8>)>,
 }
 
 /// The links of a coalition. By default its members endorse every bundle without checking it, and
 /// answer nothing else. Dropping it disconnects them.
 pub struct ByzantineLinks {
-    committee: Arc<Committee>,
-    coalition: Vec<MemberId>,
-    members: BTreeMap<MemberId, LinkedMember>,
-    inbox: broadcast::Sender<(MemberId, PeerMessage)>,
+    membership: Arc<Membership>,
+    coalition: Vec<AccountId>,
+    members: BTreeMap<AccountId, LinkedMember>,
+    inbox: broadcast::Sender<(AccountId, PeerMessage)>,
     is_endorsing: Arc<AtomicBool>,
     tasks: JoinSet<()>,
 }
 
 impl ByzantineLinks {
     /// Returns links without a connected member. The members of `coalition` never dial each other.
-    pub fn new(committee: Arc<Committee>, coalition: Vec<MemberId>) -> Self {
+    pub fn new(membership: Arc<Membership>, coalition: Vec<AccountId>) -> Self {
         Self {
-            committee,
+            membership,
             coalition,
             members: BTreeMap::new(),
             inbox: broadcast::Sender::new(INBOX_CAPACITY),
@@ -58,13 +58,13 @@ impl ByzantineLinks {
         &mut self,
         setup: &Setup,
         listener: Arc<TcpListener>,
-        mut awaited_peers: BTreeSet<MemberId>,
+        mut awaited_peers: BTreeSet<AccountId>,
     ) -> Result<()> {
         let mut routes = setup.load_routes()?;
         routes.deny_list.0.extend(self.coalition.iter().map(|&member| (member, None)));
         let node = NodeId { member: setup.member, replica: setup.config.replica };
-        let (committee, keys) = (self.committee.clone(), setup.keys.clone());
-        let mut transport = Transport::start(committee.clone(), node, &keys, listener, routes)?;
+        let (membership, keys) = (self.membership.clone(), setup.keys.clone());
+        let mut transport = Transport::start(membership.clone(), node, &keys, listener, routes)?;
         transport.set_leading(true);
         let deadline = Instant::now() + CONNECT_TIMEOUT;
         while !awaited_peers.is_empty() {
@@ -92,7 +92,7 @@ impl ByzantineLinks {
                         // This fails only while nobody subscribes.
                         let _ = inbox.send((sender, message));
                         let Some(root) = root.filter(|_| is_endorsing.load(Relaxed)) else { continue };
-                        let endorsement = endorse_root(&committee, &keys, &root);
+                        let endorsement = endorse_root(&membership, &keys, &root);
                         let answer = PeerMessage::from(AggregationMessage::Endorse { root, endorsement });
                         (sender, answer.get_traffic(), encode(&answer))
                     }
@@ -109,15 +109,15 @@ impl ByzantineLinks {
     }
 
     /// Returns the messages that any member receives from now on, each with its sender.
-    pub fn subscribe(&self) -> broadcast::Receiver<(MemberId, PeerMessage)> {
+    pub fn subscribe(&self) -> broadcast::Receiver<(AccountId, PeerMessage)> {
         self.inbox.subscribe()
     }
 
     /// Sends an encoded message from `sender`, which must be connected.
     pub fn send_bytes(
         &self,
-        sender: MemberId,
-        recipient: MemberId,
+        sender: AccountId,
+        recipient: AccountId,
         traffic: Traffic,
         bytes: Vec<u8>,
     ) {
@@ -128,8 +128,8 @@ impl ByzantineLinks {
     /// Sends `message` from `sender`, which must be connected.
     pub fn send_message(
         &self,
-        sender: MemberId,
-        recipients: &[MemberId],
+        sender: AccountId,
+        recipients: &[AccountId],
         message: impl Into<PeerMessage>,
     ) {
         let message = message.into();
@@ -141,11 +141,11 @@ impl ByzantineLinks {
     /// Repeats `request` until `parse_answer` has accepted a message from each of `recipients`.
     pub async fn collect_answers<T>(
         &self,
-        sender: MemberId,
-        recipients: &[MemberId],
+        sender: AccountId,
+        recipients: &[AccountId],
         request: impl Into<PeerMessage> + Clone,
         parse_answer: impl Fn(PeerMessage) -> Option<T>,
-    ) -> Result<BTreeMap<MemberId, T>> {
+    ) -> Result<BTreeMap<AccountId, T>> {
         let (mut inbox, start) = (self.subscribe(), Instant::now());
         let (mut answers, mut silent_members) = (BTreeMap::new(), recipients.to_vec());
         while !silent_members.is_empty() {
@@ -171,20 +171,20 @@ impl ByzantineLinks {
     pub fn create_certificate(
         &self,
         root: Digest,
-        honest_shares: BTreeMap<MemberId, Endorsement>,
+        honest_shares: BTreeMap<AccountId, Endorsement>,
     ) -> Result<Arc<Certificate>> {
         let mut shares = honest_shares;
         for (&member, LinkedMember { keys, .. }) in &self.members {
-            shares.insert(member, endorse_root(&self.committee, keys, &root));
+            shares.insert(member, endorse_root(&self.membership, keys, &root));
         }
         let endorsements = Vec::from_iter(shares.values().copied());
-        let aggregate = self.committee.verifier().aggregate_endorsements(&endorsements);
+        let aggregate = self.membership.registry.verifier().aggregate_endorsements(&endorsements);
         let aggregate = aggregate.context("an endorsement is malformed")?;
         Ok(Arc::new(Certificate::new(root, shares.into_keys().collect(), aggregate)))
     }
 }
 
-fn decode_event(event: Event) -> Option<(MemberId, PeerMessage)> {
+fn decode_event(event: Event) -> Option<(AccountId, PeerMessage)> {
     let Event::Message { from: Endpoint::Peer(sender), bytes } = event else { return None };
     Some((sender, decode(&bytes).ok()?))
 }
@@ -199,6 +199,6 @@ fn find_proposed_root(message: &PeerMessage) -> Option<Digest> {
     }
 }
 
-fn endorse_root(committee: &Committee, keys: &SecretKeys, root: &Digest) -> Endorsement {
-    keys.endorse(&Certificate::get_endorsed_message(committee, root))
+fn endorse_root(membership: &Membership, keys: &SecretKeys, root: &Digest) -> Endorsement {
+    keys.endorse(&Certificate::get_endorsed_message(membership, root))
 }

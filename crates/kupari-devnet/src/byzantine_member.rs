@@ -12,7 +12,7 @@ use kupari_protocol::message::{AggregationMessage, Bundle, FeedMessage, Objectio
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::{AccountList, Status};
 use kupari_types::{
-    Batch, Certificate, Committee, Cut, Digest, Head, Header, MemberId, PaymentList, Remittance,
+    AccountId, Batch, Certificate, Cut, Digest, Head, Header, Membership, PaymentList, Remittance,
     RemittanceSet,
 };
 use tokio::sync::{broadcast, mpsc};
@@ -29,13 +29,13 @@ type SeenBatches = Arc<Mutex<BTreeMap<(u64, Digest), Arc<Batch>>>>;
 /// The external members of a devnet, acting together. The first is the payer. All of them endorse
 /// every bundle without checking it. Dropping the coalition disconnects them.
 pub struct Coalition {
-    committee: Arc<Committee>,
-    payer: MemberId,
+    membership: Arc<Membership>,
+    payer: AccountId,
     payer_keys: Arc<SecretKeys>,
     links: ByzantineLinks,
     /// Holds only the payer's chain.
     cut: Cut,
-    answers: mpsc::Receiver<(MemberId, PeerMessage)>,
+    answers: mpsc::Receiver<(AccountId, PeerMessage)>,
     seen_batches: SeenBatches,
     _tasks: JoinSet<()>,
 }
@@ -65,19 +65,20 @@ pub struct Branch {
 impl Coalition {
     /// Connects the external members of the running `devnet`, and opens the payer's chain.
     pub async fn start(devnet: &Devnet) -> anyhow::Result<Self> {
-        let committee = devnet.committee().clone();
+        let membership = devnet.membership().clone();
         let members =
-            Vec::from_iter(devnet.options().external_members.iter().copied().map(MemberId));
+            Vec::from_iter(devnet.options().external_members.iter().copied().map(AccountId::from));
         let (mut links, mut payer) =
-            (ByzantineLinks::new(committee.clone(), members.clone()), None);
+            (ByzantineLinks::new(membership.clone(), members.clone()), None);
         let audience: Vec<u16> = (0..devnet.member_count() as u16)
             .filter(|&member| !devnet.is_external(member))
             .collect();
         // Only the payer listens at its address. The others dial, and share a listener that no
         // address book names: 99 members with 201 links each then fit in 20,000 open files.
         let unused_listener = Arc::new(bind_listener((Ipv4Addr::LOCALHOST, 0).into())?);
-        for MemberId(member) in members {
-            let setup = Setup::load(&devnet.get_process(NodeId::new(member, 0)).get_config_file())?;
+        for AccountId(member) in members {
+            let setup =
+                Setup::load(&devnet.get_process(NodeId::new(member as u16, 0)).get_config_file())?;
             let listener = if payer.is_none() {
                 Arc::new(bind_listener(setup.config.peer_listen_address)?)
             } else {
@@ -85,7 +86,11 @@ impl Coalition {
             };
             // One at a time, because a member briefly has a socket for every honest node.
             links
-                .connect_member(&setup, listener, audience.iter().copied().map(MemberId).collect())
+                .connect_member(
+                    &setup,
+                    listener,
+                    audience.iter().copied().map(AccountId::from).collect(),
+                )
                 .await?;
             payer.get_or_insert((setup.member, setup.keys));
         }
@@ -93,9 +98,17 @@ impl Coalition {
         let (seen_batches, mut tasks) = (SeenBatches::default(), JoinSet::new());
         let (answer_sender, answers) = mpsc::channel(QUEUE_CAPACITY);
         tasks.spawn(record_messages(links.subscribe(), answer_sender, seen_batches.clone()));
-        let cut = Cut::new(&committee);
-        let mut coalition =
-            Self { committee, payer, payer_keys, links, cut, answers, seen_batches, _tasks: tasks };
+        let cut = Cut::new(&membership);
+        let mut coalition = Self {
+            membership,
+            payer,
+            payer_keys,
+            links,
+            cut,
+            answers,
+            seen_batches,
+            _tasks: tasks,
+        };
 
         let skip = coalition.sign_skip(0);
         let answers = coalition.collect_answers(vec![skip.clone()], &audience).await?;
@@ -130,7 +143,7 @@ impl Coalition {
         sides: [Vec<u16>; 2],
     ) -> anyhow::Result<[usize; 2]> {
         let payer = self.payer.index();
-        let amount = self.committee.genesis().members[payer].deposit_minor;
+        let amount = self.membership.config.genesis().members[payer].deposit_minor;
         let branches = sides.map(|audience| Branch { payee: audience[0], amount, audience });
         let signer_counts = self.double_spend(&branches).await?;
         tracing::info!(?signer_counts, "signed both payments; waiting for the fraud proof");
@@ -143,7 +156,7 @@ impl Coalition {
 
     /// Signs a payment at index 2 of the payer's chain, and sends its remittance to `payee`.
     pub async fn sign_payment(&self, payee: u16, amount: u64) -> anyhow::Result<Arc<Batch>> {
-        let payee = MemberId(payee);
+        let payee = AccountId::from(payee);
         let remittance = Remittance::new(format!("to-{payee}"), "double spend".into());
         let remittances = RemittanceSet::new(&rand::random(), [(payee, &remittance)]);
         let payments = PaymentList::new([(payee, amount)]);
@@ -151,7 +164,7 @@ impl Coalition {
         let header = header.with_context(|| format!("there is no member {payee}"))?;
         for (payee, proof) in remittances.into_proofs() {
             self.send_message(
-                payee.0,
+                payee.0 as u16,
                 PeerMessage::Feed(FeedMessage::Remittances { index: header.index, proof }),
             )
             .await?;
@@ -183,7 +196,7 @@ impl Coalition {
             }
             _ => None,
         };
-        let audience = Vec::from_iter(audience.iter().copied().map(MemberId));
+        let audience = Vec::from_iter(audience.iter().copied().map(AccountId::from));
         let request = AggregationMessage::Bundle(bundle.clone());
         let answers =
             self.links.collect_answers(self.payer, &audience, request, parse_answer).await?;
@@ -191,7 +204,7 @@ impl Coalition {
         for (member, answer) in answers {
             match answer {
                 Ok(share) => shares.extend([(member, share)]),
-                Err(refusal) => objections.extend([(member.0, refusal)]),
+                Err(refusal) => objections.extend([(member.0 as u16, refusal)]),
             }
         }
         Ok(Answers {
@@ -227,23 +240,27 @@ impl Coalition {
 
     /// Sends `message` from the payer to `member`.
     pub async fn send_message(&self, member: u16, message: PeerMessage) -> anyhow::Result<()> {
-        self.links.send_message(self.payer, &[MemberId(member)], message);
+        self.links.send_message(self.payer, &[AccountId::from(member)], message);
         Ok(())
     }
 
     /// Removes the endorsements, refusals and probe replies that the payer has received.
-    pub fn take_answers(&mut self) -> Vec<(MemberId, PeerMessage)> {
+    pub fn take_answers(&mut self) -> Vec<(AccountId, PeerMessage)> {
         std::iter::from_fn(|| self.answers.try_recv().ok()).collect()
     }
 
     /// Returns the batches of `payer` that were submitted or bundled to the coalition, by index.
     pub fn list_batches(&self, payer: u16) -> Vec<Arc<Batch>> {
         let batches = self.seen_batches.lock().unwrap_or_else(PoisonError::into_inner);
-        batches.values().filter(|batch| batch.header().payer.0 == payer).cloned().collect()
+        batches
+            .values()
+            .filter(|batch| batch.header().payer == AccountId::from(payer))
+            .cloned()
+            .collect()
     }
 
     fn sign_batch(&self, header: Header, payments: PaymentList) -> Arc<Batch> {
-        Arc::new(Batch::new(header.sign(&self.committee, self.payer_keys.as_ref()), payments))
+        Arc::new(Batch::new(header.sign(&self.membership, self.payer_keys.as_ref()), payments))
     }
 }
 
@@ -255,8 +272,8 @@ fn keep_batches(seen_batches: &SeenBatches, batches: &[Arc<Batch>]) {
 
 /// Keeps the batches in `inbox`, and forwards its endorsements, refusals and probe replies.
 async fn record_messages(
-    mut inbox: broadcast::Receiver<(MemberId, PeerMessage)>,
-    answers: mpsc::Sender<(MemberId, PeerMessage)>,
+    mut inbox: broadcast::Receiver<(AccountId, PeerMessage)>,
+    answers: mpsc::Sender<(AccountId, PeerMessage)>,
     seen_batches: SeenBatches,
 ) {
     use AggregationMessage::{Bundle, Endorse, ProbeReply, Refuse, Submit};

@@ -59,7 +59,7 @@ impl Demo<'_> {
         let start = Instant::now();
         self.devnet.up().await?;
         let (node_count, quorum_size) =
-            (self.devnet.list_nodes().len(), self.devnet.committee().quorum_size());
+            (self.devnet.list_nodes().len(), self.devnet.membership().committee.quorum_size());
         narrate!(
             self,
             "   The ledger and {node_count} node processes are ready after {:.1?}.",

@@ -121,8 +121,8 @@ impl Action {
             Self::Heal => devnet.heal(),
             Self::KillAggregators { count } => {
                 let mut members = devnet.find_aggregators().await?;
-                let count =
-                    count.unwrap_or(members.len().min(devnet.committee().fault_tolerance()));
+                let count = count
+                    .unwrap_or(members.len().min(devnet.membership().committee.fault_tolerance()));
                 let others = (0..devnet.member_count() as u16)
                     .rev()
                     .filter(|other| !members.contains(other));

@@ -20,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use kupari_client::{LedgerClient, MemberClient, NodeClient, TrustRoots, create_http_client};
 use kupari_files::{read_json, read_key_file, write_private_json};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 
 use crate::{NodeId, Target};
@@ -52,7 +52,7 @@ struct Shared {
     launcher: Launcher,
     /// As first read. Its pids and partition are out of date.
     manifest: Manifest,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     http: reqwest::Client,
     ledger: LedgerClient,
     /// The processes that this handle started, kept to reap them.
@@ -105,19 +105,19 @@ impl Devnet {
         );
         let directory = directory.canonicalize()?;
         let manifest = Manifest::read(&directory)?;
-        let committee =
-            Arc::new(Committee::from_verified_keys(read_json(&manifest.genesis_file)?)?);
+        let membership =
+            Arc::new(Membership::from_verified_keys(read_json(&manifest.genesis_file)?)?);
         // A client holds one connection per node.
-        let max_node_count = kupari_files::MAX_REPLICA_COUNT * committee.member_count();
+        let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count();
         kupari_files::raise_open_file_limit(max_node_count as u64);
         Ok(Self(Arc::new(Shared {
             http: create_http_client(&TrustRoots::None)?,
-            ledger: LedgerClient::new(&manifest.ledger.url, committee.clone())?,
+            ledger: LedgerClient::new(&manifest.ledger.url, membership.clone())?,
             children: Mutex::default(),
             directory,
             launcher,
             manifest,
-            committee,
+            membership,
         })))
     }
 
@@ -171,8 +171,8 @@ impl Devnet {
     }
 
     /// Returns the committee.
-    pub fn committee(&self) -> &Arc<Committee> {
-        &self.0.committee
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.0.membership
     }
 
     /// Returns the genesis file.

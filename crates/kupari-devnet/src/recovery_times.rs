@@ -162,7 +162,7 @@ async fn apply_outage(
 pub(crate) async fn wait_until_endorsing(devnet: &Devnet, member: u16) -> anyhow::Result<()> {
     let is_endorsing = |status: &MemberStatus| {
         let connected_count = usize::from(status.connected_member_count);
-        status.endorsing && connected_count >= devnet.committee().quorum_size()
+        status.endorsing && connected_count >= devnet.membership().committee.quorum_size()
     };
     wait_for_status(devnet, member, is_endorsing).await
 }
@@ -199,7 +199,7 @@ async fn count_batches(devnet: &Devnet, payer: u16, sequences: &[u64]) -> anyhow
     let get_index = async |sequence| {
         let document =
             client.call(|node| node.get_receipt(devnet.get_name(payer), sequence)).await?;
-        anyhow::Ok(document.decode_proof(devnet.committee())?.certified.header.index)
+        anyhow::Ok(document.decode_proof(devnet.membership())?.certified.header.index)
     };
     Ok(get_index(last).await? - get_index(first).await? + 1)
 }

@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
 use borsh::BorshSerialize;
-use kupari_types::Committee;
+use kupari_types::Membership;
 use serde::{Deserialize, Serialize};
 
 use crate::read_json;
@@ -70,18 +70,23 @@ pub struct AddressBook(pub BTreeMap<String, Vec<Address>>);
 
 impl AddressBook {
     /// Reads the file at `path` and returns the addresses of all members, in member order.
-    pub fn load(path: &Path, committee: &Committee) -> Result<Vec<Vec<Address>>> {
+    pub fn load(path: &Path, membership: &Membership) -> Result<Vec<Vec<Address>>> {
         read_json::<Self>(path)?
-            .into_member_order(committee)
+            .into_member_order(membership)
             .with_context(|| format!("invalid address book {}", path.display()))
     }
 
-    pub(crate) fn into_member_order(mut self, committee: &Committee) -> Result<Vec<Vec<Address>>> {
-        if let Some(name) = self.0.keys().find(|name| committee.find_member(name).is_none()) {
+    pub(crate) fn into_member_order(
+        mut self,
+        membership: &Membership,
+    ) -> Result<Vec<Vec<Address>>> {
+        if let Some(name) =
+            self.0.keys().find(|name| membership.registry.find_account(name).is_none())
+        {
             anyhow::bail!("member {name:?} is not in the genesis file");
         }
         let take_addresses = |member| {
-            let name = committee.get_name(member);
+            let name = membership.registry.get_name(member);
             let addresses = self.0.remove(name).unwrap_or_default();
             ensure!(
                 (1..=MAX_REPLICA_COUNT).contains(&addresses.len()),
@@ -90,7 +95,7 @@ impl AddressBook {
             );
             Ok(addresses)
         };
-        committee.members().map(take_addresses).collect()
+        membership.registry.accounts().map(take_addresses).collect()
     }
 }
 
@@ -112,9 +117,10 @@ mod tests {
 
     #[test]
     fn address_book_must_list_exactly_the_genesis_members() {
-        let committee = TestNetwork::new(2, 0).committee;
-        let parse_book =
-            |json| serde_json::from_str::<AddressBook>(json).unwrap().into_member_order(&committee);
+        let membership = TestNetwork::new(2, 0).membership;
+        let parse_book = |json| {
+            serde_json::from_str::<AddressBook>(json).unwrap().into_member_order(&membership)
+        };
         let addresses = parse_book(r#"{"member-1": ["b:1", "b:2"], "member-0": ["a:1"]}"#).unwrap();
         assert_eq!(addresses.iter().map(Vec::len).collect::<Vec<_>>(), [1, 2]);
         let missing = parse_book(r#"{"member-0": ["a:1"]}"#).unwrap_err();

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::read_json;
@@ -24,16 +24,16 @@ pub struct DenyRule {
 
 /// The rules of a deny file, with names resolved.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct DenyList(pub HashSet<(MemberId, Option<ReplicaId>)>);
+pub struct DenyList(pub HashSet<(AccountId, Option<ReplicaId>)>);
 
 impl DenyList {
     /// Reads the list of [`DenyRule`] at `path`. A missing file denies nothing.
-    pub fn load(path: &Path, committee: &Committee) -> Result<Self> {
+    pub fn load(path: &Path, membership: &Membership) -> Result<Self> {
         if matches!(path.try_exists(), Ok(false)) {
             return Ok(Self::default());
         }
         let resolve_rule = |DenyRule { member: name, replica }| {
-            let member = committee.find_member(&name).with_context(|| {
+            let member = membership.registry.find_account(&name).with_context(|| {
                 format!("member {name:?} in {} is not in the genesis file", path.display())
             })?;
             Ok((member, replica))
@@ -43,7 +43,7 @@ impl DenyList {
     }
 
     /// Returns whether a rule covers node `replica` of `member`.
-    pub fn contains(&self, member: MemberId, replica: ReplicaId) -> bool {
+    pub fn contains(&self, member: AccountId, replica: ReplicaId) -> bool {
         self.0.contains(&(member, None)) || self.0.contains(&(member, Some(replica)))
     }
 }

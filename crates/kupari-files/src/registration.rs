@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use kupari_types::crypto::{PublicKey, SecretKeys, Signature, Signer};
-use kupari_types::{Committee, Currency, Digest, Domain, Genesis, MemberRecord, Parameters};
+use kupari_types::{Currency, Digest, Domain, Genesis, MemberRecord, Membership, Parameters};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, AddressBook};
@@ -114,7 +114,7 @@ pub fn assemble_network(
         Some(_) => Genesis::FORMAT_VERSION,
         None => Genesis::LEGACY_FORMAT_VERSION,
     };
-    let committee = Committee::from_unconfirmed(Genesis {
+    let membership = Membership::from_unconfirmed(Genesis {
         format_version,
         name,
         currency,
@@ -125,8 +125,8 @@ pub fn assemble_network(
         parameters,
         members,
     })?;
-    address_book.clone().into_member_order(&committee)?;
-    Ok((committee.genesis().clone(), address_book))
+    address_book.clone().into_member_order(&membership)?;
+    Ok((membership.config.genesis().clone(), address_book))
 }
 
 #[cfg(test)]
@@ -138,7 +138,7 @@ mod tests {
     fn create_inputs() -> (NetworkTerms, Vec<Registration>) {
         let network = TestNetwork::new(12, 100);
         let Genesis { name, currency, ledger_key, parameters, members, .. } =
-            network.committee.genesis().clone();
+            network.membership.config.genesis().clone();
         let registrations = std::iter::zip(&network.keys, members).map(|(keys, member)| {
             let address = format!("{}.example.com:7100", member.name).parse().unwrap();
             Registration::sign(keys, name.clone(), member, vec![address])

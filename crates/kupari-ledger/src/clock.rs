@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 /// The machine's clock counts if it is this close to the median.
 const TOLERANCE_MS: u64 = 2_000;
@@ -53,7 +53,7 @@ impl BlockClock {
         }
     }
 
-    pub(crate) fn record_reading(&mut self, member: MemberId, reading: Reading) {
+    pub(crate) fn record_reading(&mut self, member: AccountId, reading: Reading) {
         self.member_readings[member.index()] = Some(reading);
     }
 
@@ -129,7 +129,7 @@ mod tests {
             let start = Instant::now();
             let instant = start + Duration::from_millis(INTERVAL_MS);
             let mut clock = BlockClock::new(4, continued_ms - INTERVAL_MS, start);
-            for (member, &unix_ms) in (0..).map(MemberId).zip(member_times) {
+            for (member, &unix_ms) in (0..).map(AccountId).zip(member_times) {
                 clock.record_reading(member, Reading { instant, unix_ms });
             }
             let time_ms = clock.choose_block_time(Reading { instant, unix_ms: system_ms });
@@ -148,7 +148,7 @@ mod tests {
                 instant,
                 unix_ms: true_ms.saturating_add_signed(error_ms),
             });
-            (0..4).for_each(|member| clock.record_reading(MemberId(member), reading));
+            (0..4).for_each(|member| clock.record_reading(AccountId(member), reading));
             clock.choose_block_time(system).abs_diff(true_ms)
         };
         (1..).zip(clock_errors).map(compute_error).collect()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use kupari_files::Address;
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use serde::{Deserialize, Serialize};
 
@@ -50,12 +50,12 @@ impl Config {
     }
 
     /// Fails if the ledger would refuse to start. Writes nothing.
-    pub fn validate(&self) -> Result<Committee> {
+    pub fn validate(&self) -> Result<Membership> {
         self.get_mirror_address()?;
         check_paths(self.get_paths(), self.load_identity()?.0)
     }
 
-    pub(crate) fn load_identity(&self) -> Result<(Committee, Arc<SecretKeys>)> {
+    pub(crate) fn load_identity(&self) -> Result<(Membership, Arc<SecretKeys>)> {
         load_identity(&self.genesis_file, &self.key_file)
     }
 
@@ -100,11 +100,11 @@ impl MirrorConfig {
     }
 
     /// Fails if the mirror would refuse to start. Writes nothing.
-    pub fn validate(&self) -> Result<Committee> {
+    pub fn validate(&self) -> Result<Membership> {
         check_paths(self.get_paths(), self.load_identity()?.0)
     }
 
-    pub(crate) fn load_identity(&self) -> Result<(Committee, Arc<SecretKeys>)> {
+    pub(crate) fn load_identity(&self) -> Result<(Membership, Arc<SecretKeys>)> {
         load_identity(&self.genesis_file, &self.key_file)
     }
 
@@ -119,20 +119,20 @@ fn resolve_paths<'a>(config_file: &Path, paths: impl Iterator<Item = &'a mut Pat
     paths.for_each(|path| *path = directory.join(&path));
 }
 
-fn check_paths(paths: Paths, committee: Committee) -> Result<Committee> {
-    check_directory(paths.data_directory, committee.network_id())?;
-    paths.check_settlement_directory().map(|()| committee)
+fn check_paths(paths: Paths, membership: Membership) -> Result<Membership> {
+    check_directory(paths.data_directory, membership.config.network_id())?;
+    paths.check_settlement_directory().map(|()| membership)
 }
 
 /// Reads `genesis_file` and `key_file`, and checks that the key is the ledger's.
-fn load_identity(genesis_file: &Path, key_file: &Path) -> Result<(Committee, Arc<SecretKeys>)> {
-    let committee = Committee::new(kupari_files::read_json(genesis_file)?)
+fn load_identity(genesis_file: &Path, key_file: &Path) -> Result<(Membership, Arc<SecretKeys>)> {
+    let membership = Membership::new(kupari_files::read_json(genesis_file)?)
         .with_context(|| format!("invalid genesis file {}", genesis_file.display()))?;
     let keys = kupari_files::read_key_file(key_file)?;
     ensure!(
-        keys.get_public_key() == committee.genesis().ledger_key,
+        keys.get_public_key() == membership.config.genesis().ledger_key,
         "key file {} does not match ledger_key in the genesis file",
         key_file.display()
     );
-    Ok((committee, Arc::new(keys)))
+    Ok((membership, Arc::new(keys)))
 }

@@ -86,8 +86,9 @@ impl Server {
 type ServerState = State<Arc<Server>>;
 
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
-    let response_pools: Arc<[Pool]> =
-        (0..shared.committee.member_count()).map(|_| Pool::new(MAX_UNREAD_RESPONSES)).collect();
+    let response_pools: Arc<[Pool]> = (0..shared.membership.registry.account_count())
+        .map(|_| Pool::new(MAX_UNREAD_RESPONSES))
+        .collect();
     let server = Server {
         access: access.clone(),
         shared,
@@ -141,7 +142,7 @@ struct NonceQuery {
 }
 
 fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> Response {
-    let body = encode(&LedgerSigned::sign(&shared.committee, &*shared.keys, statement));
+    let body = encode(&LedgerSigned::sign(&shared.membership, &*shared.keys, statement));
     ([(CONTENT_TYPE, BINARY)], body).into_response()
 }
 
@@ -216,7 +217,7 @@ async fn list_deposits(
         return Err(ApiError::LostBlock(query.block_height));
     }
     let list = (publication.deposits.list_deposits(query))
-        .ok_or_else(|| create_member_error(server.shared.committee.member_count()))?;
+        .ok_or_else(|| create_member_error(server.shared.membership.registry.account_count()))?;
     Ok(create_signed_response(&server.shared, list))
 }
 
@@ -229,8 +230,8 @@ async fn list_settlements(
     query: Result<Query<SettlementQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
-    let member_count = server.shared.committee.member_count();
-    if usize::from(query.member) >= member_count {
+    let member_count = server.shared.membership.registry.account_count();
+    if (query.member.index()) >= member_count {
         return Err(create_member_error(member_count));
     }
     let read_signed_list = move |shared: &Shared| {
@@ -257,7 +258,7 @@ async fn submit_transaction(
     Extension(sender): Extension<Reader>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let max_bytes = Limits::from_committee(&server.shared.committee).max_transaction_bytes;
+    let max_bytes = Limits::from_membership(&server.shared.membership).max_transaction_bytes;
     let upload = Upload::new(&server.upload_memory, sender);
     let bytes = upload.read_body(body, max_bytes).await?;
     let admission = server
@@ -269,7 +270,7 @@ fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError
     let signed = decode(bytes).map_err(|error| {
         ApiError::InvalidRequest(format!("body is not an encoded transaction: {error}"))
     })?;
-    let transaction = AuthenticatedTransaction::new(&shared.committee, signed)?;
+    let transaction = AuthenticatedTransaction::new(&shared.membership, signed)?;
     let requested_id = transaction.get_id();
     let status = shared.lock_mempool().admit_transaction(transaction)?;
     Ok(create_signed_response(shared, StatusAnswer { requested_id, status }))

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use kupari_pool::bind_listener;
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -37,14 +37,14 @@ const FILE_DESCRIPTOR_COUNT: u64 = 256;
 /// Produces blocks and serves the API until a write fails or a rollback is proved. It is safe to
 /// stop at any moment.
 pub async fn run_ledger(config: &Config) -> Result<()> {
-    let (committee, keys) = config.load_identity()?;
-    let committee = Arc::new(committee);
+    let (membership, keys) = config.load_identity()?;
+    let membership = Arc::new(membership);
     config.get_mirror_address()?;
     restore::finish_legacy_restore(config).await?;
-    let producer = Producer::new(committee.clone(), keys.clone(), config).await?;
+    let producer = Producer::new(membership.clone(), keys.clone(), config).await?;
     let shared = producer.get_shared();
     shared.rollback.check_marker(&shared.get_publication().view)?;
-    let endpoint = Endpoint::bind(config, &committee, &keys)?;
+    let endpoint = Endpoint::bind(config, &membership, &keys)?;
     let mut router = http::create_router(endpoint.access.clone(), shared.clone());
     let needs_founders = first_block::needs_founders(&shared, &config.data_directory);
     if needs_founders {
@@ -74,21 +74,21 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn bind(config: &Config, committee: &Arc<Committee>, keys: &SecretKeys) -> Result<Self> {
+    fn bind(config: &Config, membership: &Arc<Membership>, keys: &SecretKeys) -> Result<Self> {
         // Every node holds a connection or two.
-        let max_node_count = kupari_files::MAX_REPLICA_COUNT * committee.member_count();
+        let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count();
         let required_count = FILE_DESCRIPTOR_COUNT + 2 * max_node_count as u64;
         let available_count = kupari_files::raise_open_file_limit(required_count);
         let max_connections =
             available_count.saturating_sub(FILE_DESCRIPTOR_COUNT).min(MAX_CONNECTIONS) as usize;
         ensure!(
-            max_connections >= committee.member_count(),
+            max_connections >= membership.registry.account_count(),
             "the open-file limit is {available_count}; raise the hard limit to at least {required_count}"
         );
         let listener = bind_listener(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         tracing::info!(address = %listener.local_addr()?, "ledger is listening");
-        let access = http::AccessControl::new(committee.clone(), config.allow_plaintext).into();
+        let access = http::AccessControl::new(membership.clone(), config.allow_plaintext).into();
         Ok(Self { listener, tls: http::create_tls_acceptor(keys)?, access, max_connections })
     }
 

@@ -15,7 +15,7 @@ use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
     AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
 };
-use kupari_types::{Committee, Cut, Digest, MemberId, MemberSet};
+use kupari_types::{AccountId, Cut, Digest, MemberSet, Membership};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -49,24 +49,24 @@ pub(crate) struct Publication {
 
 impl Publication {
     fn new(
-        committee: &Committee,
+        membership: &Membership,
         keys: &SecretKeys,
         Chain { contract, catalog, .. }: &Chain,
         previous: Option<&Self>,
     ) -> Result<Arc<Self>> {
         let view = contract.create_view();
-        let signed_view = Arc::new(LedgerSigned::sign(committee, keys, view.clone()));
+        let signed_view = Arc::new(LedgerSigned::sign(membership, keys, view.clone()));
         let unchanged = previous.filter(|previous| previous.view.has_same_state(&view));
         // An earlier version may have published the stored block with a `legacy_suffix`.
         let may_differ = previous.is_none() && view.lineage.has_restore();
         let unchanged_height = unchanged
             .map_or(view.height + u64::from(may_differ), |previous| previous.unchanged_height);
         let mut deposits = previous.map(|previous| previous.deposits.clone()).unwrap_or_default();
-        deposits.extend(committee, &view, contract.transfers());
+        deposits.extend(membership, &view, contract.transfers());
         Ok(Arc::new(Self {
             deposits,
             encoded_view: encode(&signed_view).into(),
-            accounts_json: serde_json::to_vec(&AccountList::from_view(committee, &view))?.into(),
+            accounts_json: serde_json::to_vec(&AccountList::from_view(membership, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
             catalog: catalog.clone(),
@@ -87,7 +87,7 @@ impl Publication {
         let heads = (!query.head_indexes.is_empty()).then(|| {
             let block = self.view.get_block_id();
             let heads = AcceptedHeads::select(block, &self.accepted, &query.head_indexes);
-            LedgerSigned::sign(&shared.committee, &*shared.keys, heads)
+            LedgerSigned::sign(&shared.membership, &*shared.keys, heads)
         });
         UpdateAnswer { view, heads }
     }
@@ -95,7 +95,7 @@ impl Publication {
 
 /// What the block loop shares with the HTTP handlers.
 pub(crate) struct Shared {
-    pub(crate) committee: Arc<Committee>,
+    pub(crate) membership: Arc<Membership>,
     pub(crate) keys: Arc<SecretKeys>,
     pub(crate) directory: DataDirectory,
     pub(crate) store: Arc<MirroredStore>,
@@ -118,7 +118,7 @@ impl Shared {
     }
 
     /// Notes that `member` has named a block that this ledger has not lost.
-    pub(crate) fn add_follower(&self, member: MemberId) {
+    pub(crate) fn add_follower(&self, member: AccountId) {
         self.lock_followers().insert(member);
     }
 
@@ -171,13 +171,13 @@ impl Chain {
     /// Waits until both copies of `store` have the same head.
     async fn load(
         store: &Arc<MirroredStore>,
-        committee: &Arc<Committee>,
+        membership: &Arc<Membership>,
         keys: &Arc<SecretKeys>,
     ) -> Result<Self> {
-        let (committee, keys) = (committee.clone(), keys.clone());
+        let (membership, keys) = (membership.clone(), keys.clone());
         let call = store.repeat_call(move |primary| {
             let (head, state) = (primary.confirm_head()?, primary.store().state().to_vec());
-            match decode_contract(&state, |name| Ok(primary.read_file(name)?), &committee, &keys) {
+            match decode_contract(&state, |name| Ok(primary.read_file(name)?), &membership, &keys) {
                 Ok(contract) => Ok(Ok(Self { head, contract, catalog: primary.catalog().clone() })),
                 Err(error) => error.downcast().map_or_else(|error| Ok(Err(error)), Err),
             }
@@ -198,18 +198,22 @@ pub(crate) struct Producer {
 impl Producer {
     /// Waits for the mirror, and continues the longer of the two chains.
     pub(crate) async fn new(
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         keys: Arc<SecretKeys>,
         config: &Config,
     ) -> Result<Self> {
         let address = config.get_mirror_address()?;
-        let storage = open_storage(config.get_paths(), &committee, &keys)?;
+        let storage = open_storage(config.get_paths(), &membership, &keys)?;
         let directory = storage.disk().clone();
-        let store = MirroredStore::new(storage, address, &committee, &keys)?;
-        let chain = Chain::load(&store, &committee, &keys).await?;
-        let publication = Publication::new(&committee, &keys, &chain, None)?;
+        let store = MirroredStore::new(storage, address, &membership, &keys)?;
+        let chain = Chain::load(&store, &membership, &keys).await?;
+        let publication = Publication::new(&membership, &keys, &chain, None)?;
         let view = publication.view.clone();
-        let clock = BlockClock::new(committee.member_count(), view.time_ms, Instant::now().into());
+        let clock = BlockClock::new(
+            membership.registry.account_count(),
+            view.time_ms,
+            Instant::now().into(),
+        );
         let shared = Shared {
             keys,
             rollback: RollbackDetector::new(config),
@@ -217,9 +221,9 @@ impl Producer {
             store,
             publication: watch::Sender::new(publication),
             followers: Mutex::default(),
-            mempool: Mutex::new(Mempool::new(committee.clone(), view)),
+            mempool: Mutex::new(Mempool::new(membership.clone(), view)),
             clock: Mutex::new(clock),
-            committee,
+            membership,
         };
         Ok(Self { shared: Arc::new(shared), chain, was_followed: None, is_gap_check_due: true })
     }
@@ -231,7 +235,7 @@ impl Producer {
     /// Blocks start at least one interval apart, also across a restart, and missed ones are not
     /// made up. So a window of k blocks lasts at least k intervals, which closing relies on.
     pub(crate) async fn run(mut self, data_directory: &Path) -> Result<()> {
-        let interval_ms = self.shared.committee.genesis().parameters.block_interval_ms;
+        let interval_ms = self.shared.membership.config.genesis().parameters.block_interval_ms;
         let interval = Duration::from_millis(interval_ms);
         let delay =
             compute_start_delay(data_directory, &self.shared.get_publication().view, interval);
@@ -256,19 +260,22 @@ impl Producer {
 
     /// Continues from the blocks that another process has stored on the mirror.
     async fn reload_chain(&mut self) -> Result<()> {
-        let Shared { committee, keys, store, .. } = &*self.shared;
-        self.chain = Chain::load(store, committee, keys).await?;
+        let Shared { membership, keys, store, .. } = &*self.shared;
+        self.chain = Chain::load(store, membership, keys).await?;
         (self.was_followed, self.is_gap_check_due) = (None, true);
         tracing::warn!(
             height = self.chain.head.height,
             "the mirror had later blocks: this process was resumed from a snapshot, or a second ledger runs"
         );
-        let publication = Publication::new(committee, keys, &self.chain, None)?;
+        let publication = Publication::new(membership, keys, &self.chain, None)?;
         let view = publication.view.clone();
-        *self.shared.lock_clock() =
-            BlockClock::new(committee.member_count(), view.time_ms, Instant::now().into());
+        *self.shared.lock_clock() = BlockClock::new(
+            membership.registry.account_count(),
+            view.time_ms,
+            Instant::now().into(),
+        );
         let mut mempool = self.shared.lock_mempool();
-        *mempool = Mempool::new(committee.clone(), view);
+        *mempool = Mempool::new(membership.clone(), view);
         self.shared.publication.send_replace(publication);
         Ok(())
     }
@@ -280,7 +287,7 @@ impl Producer {
     /// the members need another run than those that they may have fetched.
     fn update_run(&mut self, time_ms: u64) {
         let follower_count = std::mem::take(&mut *self.shared.lock_followers()).len();
-        let is_followed = follower_count > self.shared.committee.fault_tolerance();
+        let is_followed = follower_count > self.shared.membership.committee.fault_tolerance();
         if self.was_followed.replace(is_followed) != Some(is_followed) {
             // The snapshot includes the state of the random number generator.
             let run_id = (rand::random::<u64>() ^ time_ms).clamp(1, u64::MAX - 1);
@@ -304,14 +311,14 @@ impl Producer {
     fn execute_block(&mut self, time_ms: u64) -> (ExecutedBlock, Commit) {
         self.update_run(time_ms);
         self.is_gap_check_due = self.is_gap_check_due && self.cover_settlement_gap().is_err();
-        let (Shared { committee, keys, .. }, Chain { head, contract, catalog }) =
+        let (Shared { membership, keys, .. }, Chain { head, contract, catalog }) =
             (&*self.shared, &mut self.chain);
         let transfer_count = contract.transfers().len();
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
-        let block = encode(&LedgerSigned::sign(committee, &**keys, executed.block.clone()));
+        let block = encode(&LedgerSigned::sign(membership, &**keys, executed.block.clone()));
         let mut files =
-            encode_settlement_files(committee, catalog, &executed, contract.accepted_cut());
+            encode_settlement_files(membership, catalog, &executed, contract.accepted_cut());
         files.extend(encode_transfer_files(contract, transfer_count));
         (executed, Commit { previous: *head, state: encode_state(contract), block, files })
     }
@@ -336,9 +343,9 @@ impl Producer {
     }
 
     fn publish_block(&self, executed: &ExecutedBlock, start: Instant) -> Result<()> {
-        let (Shared { committee, keys, .. }, height) = (&*self.shared, executed.block.height);
+        let (Shared { membership, keys, .. }, height) = (&*self.shared, executed.block.height);
         let previous = self.shared.get_publication();
-        let publication = Publication::new(committee, keys, &self.chain, Some(&previous))?;
+        let publication = Publication::new(membership, keys, &self.chain, Some(&previous))?;
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(executed);

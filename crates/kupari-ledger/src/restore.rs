@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use kupari_contract::{Contract, IncompleteCut};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::LedgerView;
 use serde::Serialize;
@@ -57,9 +57,9 @@ pub struct RestoreSummary {
 /// Completes the `data_directory` of `config`, which may be old, damaged or empty. It listens in
 /// place of the ledger until enough members have presented their latest blocks and their cuts.
 pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Result<RestoreSummary> {
-    let (committee, keys) = config.load_identity()?;
-    let max_count = committee.member_count();
-    let required_count = options.member_count.unwrap_or(committee.quorum_size());
+    let (membership, keys) = config.load_identity()?;
+    let max_count = membership.registry.account_count();
+    let required_count = options.member_count.unwrap_or(membership.committee.quorum_size());
     ensure!(
         (1..=max_count).contains(&required_count),
         "the member count is {required_count}, but must be 1 to {max_count}"
@@ -67,21 +67,21 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     // The restored chain supersedes the mirror's, so it must include all that the mirror has.
     let cloned_config = config.clone();
     tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
-    let restore = Restore::open(config, committee.into(), keys)?;
+    let restore = Restore::open(config, membership.into(), keys)?;
     let collector = Arc::new(Mutex::new(restore.create_collector()?));
-    let endpoint = Endpoint::bind(config, &restore.committee, &restore.keys)?;
+    let endpoint = Endpoint::bind(config, &restore.membership, &restore.keys)?;
     let router = http::create_restore_router(endpoint.access.clone(), collector.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},
-        () = wait_for_members(&restore.committee, &collector, required_count) => {}
+        () = wait_for_members(&restore.membership, &collector, required_count) => {}
     }
     restore.commit_chain(&*collector.lock().await, options)
 }
 
 /// Restores the `data_directory` of `config` again if an earlier version has left a restore unfinished.
 pub(crate) async fn finish_legacy_restore(config: &Config) -> Result<()> {
-    let (committee, keys) = config.load_identity()?;
-    let stored = Restore::open(config, committee.into(), keys)?.stored;
+    let (membership, keys) = config.load_identity()?;
+    let stored = Restore::open(config, membership.into(), keys)?.stored;
     if stored.is_some_and(|contract| contract.find_unfinished_restore().is_some()) {
         tracing::warn!("finishing the restore that an earlier version started");
         let summary = restore_directory(config, RestoreOptions::default()).await?;
@@ -93,7 +93,7 @@ pub(crate) async fn finish_legacy_restore(config: &Config) -> Result<()> {
 /// Waits until `required_count` members follow one chain, their cuts suffice to continue it, and every
 /// running node has had time to present a later block.
 async fn wait_for_members(
-    committee: &Committee,
+    membership: &Membership,
     collector: &Mutex<Collector>,
     required_count: usize,
 ) {
@@ -104,7 +104,7 @@ async fn wait_for_members(
         let member_count = collector.find_main_chain().map_or(0, |chain| chain.followers.len());
         tracing::info!(member_count, required_count, "collecting the members' latest blocks");
         let heads = collector.check_heads().inspect_err(|&IncompleteCut(member)| {
-            let member = committee.get_name(member);
+            let member = membership.registry.get_name(member);
             tracing::info!(
                 member,
                 "waiting for a node with this member's seal or settled payments"
@@ -117,7 +117,7 @@ async fn wait_for_members(
 
 /// A locked data directory that is being restored.
 struct Restore {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     keys: Arc<SecretKeys>,
     storage: Storage,
     rollback: RollbackDetector,
@@ -126,20 +126,21 @@ struct Restore {
 }
 
 impl Restore {
-    fn open(config: &Config, committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Result<Self> {
-        let storage = open_storage(config.get_paths(), &committee, &keys)?;
-        let stored = read_intact_contract(&storage, &committee, &keys)?;
-        Ok(Self { committee, keys, storage, rollback: RollbackDetector::new(config), stored })
+    fn open(config: &Config, membership: Arc<Membership>, keys: Arc<SecretKeys>) -> Result<Self> {
+        let storage = open_storage(config.get_paths(), &membership, &keys)?;
+        let stored = read_intact_contract(&storage, &membership, &keys)?;
+        Ok(Self { membership, keys, storage, rollback: RollbackDetector::new(config), stored })
     }
 
     /// Returns a collector with the views and heads in the directory.
     fn create_collector(&self) -> Result<Collector> {
-        let mut collector = Collector::new(self.committee.clone(), self.keys.clone());
+        let mut collector = Collector::new(self.membership.clone(), self.keys.clone());
         let views = self.stored.iter().map(Contract::create_view);
         views.chain(self.rollback.read_lost_view()?).for_each(|view| collector.add_view(view));
         if let Some(stored) = &self.stored {
             let cut = stored.accepted_cut();
-            let entries = self.committee.members().filter_map(|payer| cut.get_entry(payer));
+            let entries =
+                self.membership.registry.accounts().filter_map(|payer| cut.get_entry(payer));
             let legacy = stored.find_unfinished_restore().map(|it| it.backup_entries.clone());
             for entry in entries.chain(legacy.unwrap_or_default()) {
                 collector.heads.insert_entry(&entry).context("a stored head is invalid")?;
@@ -189,7 +190,7 @@ impl Restore {
             forgotten_id_count: contract.count_forgotten_ids(),
         };
         // The restored state differs from the published one at this height, so it takes a new block.
-        let identity = (&*self.committee, &*self.keys);
+        let identity = (&*self.membership, &*self.keys);
         commit_base_block(&mut self.storage, identity, &mut contract, view.time_ms, Vec::new())
             .context("cannot commit the restore")?;
         self.rollback.remove_marker()?;
@@ -218,7 +219,8 @@ impl Restore {
         );
         let legacy = self.stored.as_ref().and_then(Contract::find_unfinished_restore);
         for deposit in legacy.iter().flat_map(|restore| &restore.pending_transfers) {
-            let (member, amount_minor) = (self.committee.get_name(deposit.member), deposit.amount);
+            let (member, amount_minor) =
+                (self.membership.registry.get_name(deposit.member), deposit.amount);
             tracing::warn!(
                 member,
                 amount_minor,

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{BlockId, LedgerView};
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 use tokio::sync::{Mutex, SetOnce};
 
 use crate::Config;
@@ -31,7 +31,7 @@ pub(crate) struct RollbackDetector {
     /// The height of a lost block, and the contents of the marker.
     loss: SetOnce<(u64, Vec<u8>)>,
     /// By member, a block that it has named without a proof, and that this ledger lacks.
-    unknown_blocks: Mutex<BTreeMap<MemberId, BlockId>>,
+    unknown_blocks: Mutex<BTreeMap<AccountId, BlockId>>,
 }
 
 impl RollbackDetector {
@@ -79,13 +79,13 @@ impl RollbackDetector {
     /// [`RollbackDetector::wait_for_rollback`] returns.
     pub(crate) async fn report_unknown_block(
         &self,
-        committee: &Committee,
-        member: MemberId,
+        membership: &Membership,
+        member: AccountId,
         block: BlockId,
     ) {
         let mut blocks = self.unknown_blocks.lock().await;
         blocks.insert(member, block);
-        if blocks.len() > committee.fault_tolerance() {
+        if blocks.len() > membership.committee.fault_tolerance() {
             let blocks = Vec::from_iter(blocks.values().copied());
             let _ = self.loss.set((find_min_height(&blocks), encode(&blocks)));
         }

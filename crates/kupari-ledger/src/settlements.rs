@@ -16,7 +16,7 @@ use kupari_types::ledger::{
     BlockId, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair,
     Settlement, SettlementList,
 };
-use kupari_types::{Committee, Cut, Digest, MemberId, Totals};
+use kupari_types::{Cut, Digest, Membership, Totals};
 
 use crate::storage::{decode_checked, decode_checked_prefix, encode_checked};
 
@@ -25,7 +25,7 @@ type CutTotals = Vec<(u64, Totals)>;
 
 /// Returns the files of the cut whose window `executed` started and of the one that it matured.
 pub(crate) fn encode_settlement_files(
-    committee: &Committee,
+    membership: &Membership,
     catalog: &Catalog,
     executed: &ExecutedBlock,
     accepted: &Cut,
@@ -39,7 +39,7 @@ pub(crate) fn encode_settlement_files(
         };
         let get_chain =
             |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
-        let chains: CutTotals = committee.members().map(get_chain).collect();
+        let chains: CutTotals = membership.registry.accounts().map(get_chain).collect();
         files.push((FileName::Cut { height, version }, encode_checked(&(chains, block))));
     }
     if let Some(cut) = &executed.matured {
@@ -80,14 +80,14 @@ pub(crate) struct SettlementReader<'a, F> {
 impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
     /// Answers `query`, whose member is in range.
     pub(crate) fn read_settlements(&self, query: &SettlementQuery) -> Result<SettlementList> {
-        let member = MemberId(query.member);
+        let member = query.member;
         let max_limit = if query.is_daily { MAX_DAILY_LIMIT } else { MAX_SETTLEMENT_LIMIT };
         let limit =
             query.limit.min(if query.with_pairs { MAX_PAIRED_SETTLEMENT_LIMIT } else { max_limit });
         let (mut number, mut before_ms) =
             (self.find_number(query.last).unwrap_or(0), query.before_ms);
         let omitted_numbers = match query.with_pairs {
-            true => self.read_value(FileName::Omissions(query.member))?.unwrap_or_default(),
+            true => self.read_value(FileName::Omissions(member.0))?.unwrap_or_default(),
             false => BTreeSet::<u64>::new(),
         };
         let mut settlements = Vec::new();
@@ -165,6 +165,8 @@ mod tests {
     use kupari_types::ledger::{DAY_MS, SettlementBlock, SignedTransaction, Transaction};
     use kupari_types::testing::TestNetwork;
 
+    use kupari_types::AccountId;
+
     use super::*;
 
     type Files = std::collections::BTreeMap<FileName, Vec<u8>>;
@@ -214,41 +216,36 @@ mod tests {
     #[test]
     fn overlapping_windows_give_each_settlement_its_own_cut() {
         let network = TestNetwork::new(4, 100);
-        let (committee, mut files) = (&network.committee, Files::new());
+        let (membership, mut files) = (&network.membership, Files::new());
         let (mut contract, mut cut) =
-            (Contract::new(committee.clone(), network.ledger_keys.clone()), Cut::new(committee));
-        let (payer, payee) = (MemberId(0), MemberId(1));
+            (Contract::new(membership.clone(), network.ledger_keys.clone()), Cut::new(membership));
+        let (payer, payee) = (AccountId(0), AccountId(1));
         let mut balances = Vec::new();
         for height in 1..=8 {
             let mut transactions = Vec::new();
             if height <= 3 {
-                network.pay(&mut cut, payer, &[(payee, 10), (committee.ledger_payee(), 1)]);
+                network.pay(&mut cut, payer, &[(payee, 10), (membership.config.ledger_payee(), 1)]);
                 let entries = cut.get_entry(payer).into_iter().collect();
                 let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
                 let signed = SignedTransaction::sign(
-                    committee,
+                    membership,
                     payer,
                     network.keys[0].as_ref(),
                     0,
                     checkpoint,
                 );
-                transactions.push(AuthenticatedTransaction::new(committee, signed).unwrap());
+                transactions.push(AuthenticatedTransaction::new(membership, signed).unwrap());
             }
             let executed = contract.execute_block(height, transactions);
             let accepted = contract.accepted_cut();
-            files.extend(encode_settlement_files(committee, &Catalog::new(), &executed, accepted));
+            files.extend(encode_settlement_files(membership, &Catalog::new(), &executed, accepted));
             balances.push(executed.view.get_account(payer).settled);
         }
         assert_eq!(contract.create_view().settlement_count, 3);
 
-        let read_settlement = |member: MemberId, last| {
-            let query = SettlementQuery {
-                member: member.0,
-                last,
-                limit: 1,
-                with_pairs: true,
-                ..Default::default()
-            };
+        let read_settlement = |member: AccountId, last| {
+            let query =
+                SettlementQuery { member, last, limit: 1, with_pairs: true, ..Default::default() };
             read_settlements(&files, &query).remove(0)
         };
         for number in 1..=3 {
@@ -265,7 +262,7 @@ mod tests {
         }
         // Data version 7 has left settlement 2 out for the payer, whose statements must not change.
         files.insert(FileName::Omissions(payer.0), encode_checked(&BTreeSet::from([2_u64])));
-        for (member, expected) in [(payer.0, [3, 1]), (payee.0, [3, 2])] {
+        for (member, expected) in [(payer, [3, 1]), (payee, [3, 2])] {
             let query = SettlementQuery {
                 member,
                 last: 9,

@@ -19,7 +19,7 @@ use kupari_mirror::{FileName, Manifest, Store};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::WalletTransfer;
-use kupari_types::{Committee, Digest};
+use kupari_types::{Digest, Membership};
 use rustix::io::Errno;
 
 pub(crate) use self::checksum::{
@@ -47,16 +47,16 @@ struct StoredState<S> {
 /// Locks the directory at `paths`, and migrates it if an earlier version wrote it.
 pub(crate) fn open_storage(
     paths: Paths,
-    committee: &Arc<Committee>,
+    membership: &Arc<Membership>,
     keys: &Arc<SecretKeys>,
 ) -> Result<Storage> {
-    let directory = DataDirectory::open(paths, *committee.network_id())?;
+    let directory = DataDirectory::open(paths, *membership.config.network_id())?;
     let path = paths.data_directory.join(STATE_FILE_NAME);
-    let manifest = match read_state_file(&path, committee.network_id())? {
+    let manifest = match read_state_file(&path, membership.config.network_id())? {
         Ok(Some(payload)) => match payload.strip_prefix(&STATE_MARKER) {
             Some(bytes) => (decode::<(Digest, Manifest)>(bytes).map(|(_, manifest)| manifest))
                 .with_context(|| format!("cannot decode {}", path.display())),
-            None => match migration::read_contract(&directory, &payload, committee, keys) {
+            None => match migration::read_contract(&directory, &payload, membership, keys) {
                 Ok(contract) => {
                     let mut storage = Store::open(directory, Ok(Manifest::default()))?;
                     return install_base(&mut storage, &contract).map(|()| storage);
@@ -115,11 +115,11 @@ pub(crate) fn encode_transfer_files(
 pub(crate) fn decode_contract(
     state: &[u8],
     mut read_file: impl FnMut(FileName) -> Result<Vec<u8>>,
-    committee: &Arc<Committee>,
+    membership: &Arc<Membership>,
     keys: &Arc<SecretKeys>,
 ) -> Result<Contract> {
     if state.is_empty() {
-        return Ok(Contract::new(committee.clone(), keys.clone()));
+        return Ok(Contract::new(membership.clone(), keys.clone()));
     }
     let state: StoredState<ContractState> = decode(state).context("cannot decode the state")?;
     let mut transfers = Vec::new();
@@ -127,7 +127,7 @@ pub(crate) fn decode_contract(
         transfers.extend(decode_checked_prefix::<Vec<WalletTransfer>>(name, &read_file(name)?)?);
     }
     transfers.extend(state.last_transfers);
-    Ok(Contract::from_state(committee.clone(), keys.clone(), state.contract, transfers))
+    Ok(Contract::from_state(membership.clone(), keys.clone(), state.contract, transfers))
 }
 
 /// Returns whether `error` means that a file is missing or corrupt. Any other I/O error may be transient.

@@ -27,7 +27,7 @@ pub enum FileName {
     /// The settlement with this number.
     Settlement(u64),
     /// The settlements that data version 7 left out for the member with this index.
-    Omissions(u16),
+    Omissions(u32),
     /// The deposits and credits of the chunk with this index.
     Transfers(u64),
     /// The records of the segment with this index.

@@ -17,7 +17,7 @@ use kupari_protocol::history::{
 use kupari_replication::{Position, Snapshot, Write};
 use kupari_types::encoding::encode;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{CertifiedHeader, Cut, Digest, MemberId, Remittance};
+use kupari_types::{AccountId, CertifiedHeader, Cut, Digest, Remittance};
 
 const BATCH_PAYMENTS: u64 = 200;
 const PACED_BATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,10 +29,10 @@ fn main() -> Result<()> {
     let (directory, batch_count) =
         (Path::new(directory), key_count.parse::<u64>()? / BATCH_PAYMENTS);
     std::fs::create_dir(directory)?;
-    let identity = Identity { network_id: Digest::default(), member: MemberId(0), replica: 0 };
+    let identity = Identity { network_id: Digest::default(), member: AccountId(0), replica: 0 };
     let network = TestNetwork::new(1, 0);
-    let batch = network.create_batch(&Cut::new(&network.committee), MemberId(0), &[]);
-    let certified = &network.certify(&batch, &[MemberId(0)]).certified;
+    let batch = network.create_batch(&Cut::new(&network.membership), AccountId(0), &[]);
+    let certified = &network.certify(&batch, &[AccountId(0)]).certified;
 
     let Storage { mut history, log, .. } = Storage::open(directory, identity)?;
     let (start, start_rss_kb) = (Instant::now(), read_counter("status", "VmRSS:")?);
@@ -89,7 +89,7 @@ fn create_entry(certified: &CertifiedHeader, index: u64) -> Arc<HistoryEntry> {
         let id = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&encode(&(index, offset))));
         let request = PaymentRequest {
             remittance: Remittance::new(id, String::new()),
-            payee: MemberId(1),
+            payee: AccountId(1),
             amount: 1,
             options: Default::default(),
         };

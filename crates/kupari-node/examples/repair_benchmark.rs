@@ -11,11 +11,11 @@ use bytes::{Buf, Bytes};
 use kupari_files::{DenyList, Routes};
 use kupari_node::transport::{Endpoint, Event, NodeId, Transport, bind_listener};
 use kupari_protocol::scheduler::{Class, Traffic};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
 use tokio::time::{Instant, timeout_at};
 
-const SPOKE_COUNT: u16 = 20;
+const SPOKE_COUNT: u32 = 20;
 const ROUND_COUNT: u32 = 150;
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const LIVE_BYTES: usize = 1_200;
@@ -31,7 +31,7 @@ async fn main() -> Result<()> {
     tokio::time::sleep(Duration::from_secs(1)).await;
     if let Some(&class) = Class::ALL.iter().find(|class| class.get_name() == class_name) {
         let traffic = Traffic { name: "repair", class, ..Traffic::ORDERED };
-        for member in (1..=SPOKE_COUNT / 2).map(MemberId) {
+        for member in (1..=SPOKE_COUNT / 2).map(AccountId) {
             hub.send_message(Endpoint::Peer(member), traffic, vec![0; 4_000_000].into());
         }
     }
@@ -48,7 +48,7 @@ async fn main() -> Result<()> {
         }
     }
     round_trips_ms.sort_unstable();
-    let sent_count = ROUND_COUNT as usize * usize::from(SPOKE_COUNT);
+    let sent_count = ROUND_COUNT as usize * SPOKE_COUNT as usize;
     let [median_ms, tail_ms] =
         [50, 99].map(|percent| round_trips_ms.get(sent_count * percent / 100));
     let repair_bytes =
@@ -63,19 +63,19 @@ async fn main() -> Result<()> {
 
 /// Starts the spokes on 127.0.0.2, and returns the hub, which dials them from 127.0.0.1.
 fn start_network() -> Result<Transport> {
-    let network = TestNetwork::new(usize::from(SPOKE_COUNT) + 1, 0);
+    let network = TestNetwork::new(SPOKE_COUNT as usize + 1, 0);
     let mut addresses = vec![Vec::new(); network.keys.len()];
-    let start_leader = |member: MemberId, addresses| {
+    let start_leader = |member: AccountId, addresses| {
         let listener = Arc::new(bind_listener(([127, 0, 0, 2], 0).into())?);
         let (address, routes) =
             (listener.local_addr()?, Routes { addresses, deny_list: DenyList::default() });
         let (node, keys) = (NodeId { member, replica: 0 }, &network.keys[member.index()]);
         let mut transport =
-            Transport::start(network.committee.clone(), node, keys, listener, routes)?;
+            Transport::start(network.membership.clone(), node, keys, listener, routes)?;
         transport.set_leading(true);
         anyhow::Ok((transport, address))
     };
-    for member in (1..=SPOKE_COUNT).map(MemberId) {
+    for member in (1..=SPOKE_COUNT).map(AccountId) {
         let (mut spoke, address) = start_leader(member, vec![Vec::new(); addresses.len()])?;
         addresses[member.index()].push(address.into());
         tokio::spawn(async move {
@@ -88,5 +88,5 @@ fn start_network() -> Result<Transport> {
             }
         });
     }
-    Ok(start_leader(MemberId(0), addresses)?.0)
+    Ok(start_leader(AccountId(0), addresses)?.0)
 }

@@ -27,14 +27,14 @@ use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    CertifiedHeader, Cut, Digest, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt,
+    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentList, Receipt,
     ReceiptGroup, Remittance, RemittanceGroup, RemittanceProof,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 
-const MEMBER: MemberId = MemberId(0);
+const MEMBER: AccountId = AccountId(0);
 const SIGNATURE: Signature = Signature([0; 64]);
 const MEMBER_COUNT: u16 = 300;
 const BATCH_PAYMENTS: u64 = 200;
@@ -57,8 +57,8 @@ fn create_remittance(index: u64) -> Remittance {
     Remittance::new(format!("payment-{index}"), format!("shipment {index}, leg 2"))
 }
 
-fn choose_counterparty(rng: &mut StdRng) -> MemberId {
-    MemberId(f64::from(MEMBER_COUNT).powf(rng.random()) as u16)
+fn choose_counterparty(rng: &mut StdRng) -> AccountId {
+    AccountId(f64::from(MEMBER_COUNT).powf(rng.random()) as u32)
 }
 
 impl Generator {
@@ -67,7 +67,7 @@ impl Generator {
         create_remittance(self.payment_count - 1)
     }
 
-    fn create_header(&mut self, payer: MemberId, count: u64) -> CertifiedHeader {
+    fn create_header(&mut self, payer: AccountId, count: u64) -> CertifiedHeader {
         let (mut certified, pair) = (self.certified.clone(), &mut self.pairs[payer.index()]);
         let header = &mut certified.header;
         (header.payer, header.first_sequence) = (payer, pair.next_sequence);
@@ -99,7 +99,7 @@ impl Generator {
         });
         history.append(Arc::new(HistoryEntry { time_ms, body }))?;
 
-        let payees = (0..16).map(|index| MemberId((index / RECEIPT_PAYMENTS) as u16));
+        let payees = (0..16).map(|index| AccountId((index / RECEIPT_PAYMENTS) as u32));
         let chunks = PaymentList::new(payees.map(|payee| (payee, AMOUNT))).select_chunks(MEMBER);
         let proof = MerkleTree::new(vec![Digest::default(); 8]).create_proof(0);
         let receipt_count = (BATCH_PAYMENTS / RECEIPT_PAYMENTS) as usize;
@@ -164,8 +164,8 @@ async fn main() -> Result<()> {
         (Path::new(directory), payment_count.parse::<u64>()? / ROUND_PAYMENTS);
     std::fs::create_dir(directory)?;
     let network = TestNetwork::new(MEMBER_COUNT.into(), DEPOSIT);
-    let committee = network.committee.clone();
-    let batch = network.create_batch(&Cut::new(&committee), MEMBER, &[]);
+    let membership = network.membership.clone();
+    let batch = network.create_batch(&Cut::new(&membership), MEMBER, &[]);
     let mut certified = network.certify(&batch, &[MEMBER]).certified.clone();
     let (payments_root, remittance_root) = Default::default();
     certified.header.body = HeaderBody::Payments {
@@ -189,7 +189,7 @@ async fn main() -> Result<()> {
         history_end.offset / payment_count
     );
 
-    let ledger = LedgerClient::new("http://unused.invalid", committee.clone())?;
+    let ledger = LedgerClient::new("http://unused.invalid", membership.clone())?;
     let open_reports =
         || Arc::new(Reports::new(history.create_reader(), directory, ledger.clone()));
     let (reports, stopwatch) = (open_reports(), Stopwatch::start());
@@ -205,7 +205,7 @@ async fn main() -> Result<()> {
     let added_kb = read_memory_kb("VmRSS:")?.saturating_sub(start_kb);
     println!("reopen: {:.1?}, {added_kb} KB of memory", start.elapsed());
 
-    let (node, mut backend) = NodeHandle::new(committee.clone(), MEMBER, 0);
+    let (node, mut backend) = NodeHandle::new(membership.clone(), MEMBER, 0);
     backend.reports.send_replace(Some(reports));
     let listing = Listing {
         history_end,
@@ -231,7 +231,7 @@ async fn main() -> Result<()> {
     measure_queries(&client, payment_count).await?;
 
     let period =
-        Period::new(committee, Statement { member: MEMBER, opening: None, closing: settlement });
+        Period::new(membership, Statement { member: MEMBER, opening: None, closing: settlement });
     for format in [StatementFormat::Csv, StatementFormat::Json, StatementFormat::Camt053] {
         // Resets the peak resident size.
         std::fs::write("/proc/self/clear_refs", "5")?;

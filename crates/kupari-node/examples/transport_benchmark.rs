@@ -11,7 +11,7 @@ use bytes::Bytes;
 use kupari_files::{DenyList, Routes};
 use kupari_node::transport::{Event, NodeId, Transport, bind_listener};
 use kupari_protocol::scheduler::Traffic;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Builder;
@@ -39,9 +39,9 @@ fn main() -> Result<()> {
             // A spoke knows no address, so it only accepts.
             routes.addresses.iter_mut().for_each(Vec::clear);
         }
-        let node = NodeId { member: MemberId(index as u16), replica: 0 };
-        let (committee, listener) = (network.committee.clone(), listeners[index].clone());
-        Transport::start(committee, node, &network.keys[index], listener, routes)
+        let node = NodeId { member: AccountId(index as u32), replica: 0 };
+        let (membership, listener) = (network.membership.clone(), listeners[index].clone());
+        Transport::start(membership, node, &network.keys[index], listener, routes)
     };
     for index in 1..=SPOKE_COUNT {
         let mut spoke = start_transport(index)?;

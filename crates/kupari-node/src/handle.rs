@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_protocol::NodeStatus;
 use kupari_protocol::api::{Request, RequestError, Response};
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -55,8 +55,8 @@ pub struct LocalStatus {
 /// Sends requests to a running node. It stays valid across restarts of the core.
 #[derive(Clone)]
 pub struct NodeHandle {
-    committee: Arc<Committee>,
-    member: MemberId,
+    membership: Arc<Membership>,
+    member: AccountId,
     replica: ReplicaId,
     calls: mpsc::Sender<Call>,
     abandonment: Arc<Notify>,
@@ -96,8 +96,8 @@ impl Drop for PendingResponse<'_> {
 impl NodeHandle {
     /// Creates both ends for node `replica` of `member`.
     pub fn new(
-        committee: Arc<Committee>,
-        member: MemberId,
+        membership: Arc<Membership>,
+        member: AccountId,
         replica: ReplicaId,
     ) -> (Self, HandleBackend) {
         let (calls, call_receiver) = mpsc::channel(CALL_QUEUE_CAPACITY);
@@ -112,7 +112,10 @@ impl NodeHandle {
             reports: report_sender,
             metrics: metrics.clone(),
         };
-        (Self { committee, member, replica, calls, abandonment, status, reports, metrics }, backend)
+        (
+            Self { membership, member, replica, calls, abandonment, status, reports, metrics },
+            backend,
+        )
     }
 
     /// Executes `request`, or fails with [`RequestError::Overloaded`] if the queue is full.
@@ -131,12 +134,12 @@ impl NodeHandle {
     }
 
     /// Returns the members of the network.
-    pub fn committee(&self) -> &Arc<Committee> {
-        &self.committee
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
     }
 
     /// Returns the member that this node belongs to.
-    pub fn member(&self) -> MemberId {
+    pub fn member(&self) -> AccountId {
         self.member
     }
 

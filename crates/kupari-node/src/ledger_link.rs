@@ -61,7 +61,8 @@ impl LedgerLink {
     pub fn start(client: LedgerClient, setup: Arc<Setup>, observed_height: u64) -> Self {
         let (input_sender, inputs) = mpsc::channel(1);
         let (head_requests, observed_views) = (watch::Sender::default(), watch::Sender::default());
-        let (directory, network_id) = (&setup.config.data_directory, *setup.committee.network_id());
+        let (directory, network_id) =
+            (&setup.config.data_directory, *setup.membership.config.network_id());
         let height_store = HeightStore::new(directory, network_id, observed_height);
         if let Some((height, age_ms)) = height_store.read_height() {
             input_sender

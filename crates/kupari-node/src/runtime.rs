@@ -80,16 +80,16 @@ async fn serve_until_signal(
     let mut interrupts = signal(SignalKind::interrupt())?;
 
     let setup = Arc::new(Setup::new(config)?);
-    let Setup { config, committee, member, .. } = &*setup;
+    let Setup { config, membership, member, .. } = &*setup;
     let max_connections =
-        fit_api_connections(committee.member_count(), config.api.max_connections)?;
+        fit_api_connections(membership.registry.account_count(), config.api.max_connections)?;
     let (route_sender, routes) = watch::channel(setup.load_routes()?);
     let address = config.peer_listen_address;
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on peer_listen_address {address}"))?;
     let ledger =
-        LedgerClient::new(&config.ledger_url, committee.clone())?.with_keys(setup.keys.clone());
-    let (handle, backend) = NodeHandle::new(committee.clone(), *member, config.replica);
+        LedgerClient::new(&config.ledger_url, membership.clone())?.with_keys(setup.keys.clone());
+    let (handle, backend) = NodeHandle::new(membership.clone(), *member, config.replica);
     let shutdown = CancellationToken::new();
     let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };
     let api = http::serve(
@@ -104,7 +104,7 @@ async fn serve_until_signal(
     info!(
         member = config.member,
         replica = config.replica,
-        network_id = %committee.network_id(),
+        network_id = %membership.config.network_id(),
         peer_address = %address,
         api_address = %config.api.listen_address,
         "starting"
@@ -251,10 +251,10 @@ impl Host {
     }
 
     fn start_transport(&mut self) -> std::io::Result<Transport> {
-        let Setup { committee, member, config, keys, .. } = &*self.setup;
+        let Setup { membership, member, config, keys, .. } = &*self.setup;
         let local = NodeId { member: *member, replica: config.replica };
         let routes = self.routes.borrow_and_update().clone();
-        Transport::start(committee.clone(), local, keys, self.listener.clone(), routes)
+        Transport::start(membership.clone(), local, keys, self.listener.clone(), routes)
     }
 
     fn start_lag_reporter(&mut self) -> std::io::Result<()> {

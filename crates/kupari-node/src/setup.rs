@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kupari_files::{AddressBook, DenyList, Routes, read_json, read_key_file, write_json};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
@@ -18,9 +18,9 @@ pub struct Setup {
     /// The configuration file.
     pub config: Config,
     /// The network. Its keys are verified only by [`Setup::verify_network`].
-    pub committee: Arc<Committee>,
+    pub membership: Arc<Membership>,
     /// The member that the node belongs to.
-    pub member: MemberId,
+    pub member: AccountId,
     /// The member's keys.
     pub keys: Arc<SecretKeys>,
     /// The number of the member's nodes, including lost ones.
@@ -73,14 +73,15 @@ impl Setup {
             "ledger_url {url:?} must start with http:// or https://"
         );
         let (name, genesis_file) = (&config.member, config.genesis_file.display());
-        let committee = Committee::from_verified_keys(read_json(&config.genesis_file)?)
+        let membership = Membership::from_verified_keys(read_json(&config.genesis_file)?)
             .with_context(|| format!("invalid genesis file {genesis_file}"))?;
-        let member = committee
-            .find_member(name)
+        let member = membership
+            .registry
+            .find_account(name)
             .with_context(|| format!("member {name:?} is not in {genesis_file}"))?;
 
         let keys = read_key_file(&config.key_file)?;
-        let record = &committee.genesis().members[member.index()];
+        let record = &membership.config.genesis().members[member.index()];
         ensure!(
             keys.create_member_record(name.clone(), record.deposit_minor, record.bond_minor)
                 == *record,
@@ -88,7 +89,7 @@ impl Setup {
             config.key_file.display()
         );
 
-        let addresses = AddressBook::load(&config.address_book_file, &committee)?;
+        let addresses = AddressBook::load(&config.address_book_file, &membership)?;
         let replica_count = addresses[member.index()].len();
         for &replica in config.lost_replicas.iter().chain([&config.replica]) {
             ensure!(
@@ -102,7 +103,7 @@ impl Setup {
             "lost_replicas contains this node's own replica {}",
             config.replica
         );
-        Ok(Self { config, committee: committee.into(), member, keys: keys.into(), replica_count })
+        Ok(Self { config, membership: membership.into(), member, keys: keys.into(), replica_count })
     }
 
     /// Returns the member's nodes that are not declared lost.
@@ -113,13 +114,13 @@ impl Setup {
 
     /// Reads the address book and `deny_file`. Lost replicas are denied too.
     pub fn load_routes(&self) -> Result<Routes> {
-        let addresses = AddressBook::load(&self.config.address_book_file, &self.committee)?;
+        let addresses = AddressBook::load(&self.config.address_book_file, &self.membership)?;
         ensure!(
             addresses[self.member.index()].len() == self.replica_count,
             "the address book must keep {} addresses for this node's member",
             self.replica_count
         );
-        let load_deny_list = |path| DenyList::load(path, &self.committee);
+        let load_deny_list = |path| DenyList::load(path, &self.membership);
         let deny_list = self.config.deny_file.as_deref().map(load_deny_list).transpose()?;
         let mut deny_list = deny_list.unwrap_or_default();
         let lost_replicas = self.config.lost_replicas.iter();
@@ -130,7 +131,8 @@ impl Setup {
     /// Compares the network with the data directory's stamp. If that is missing or damaged,
     /// verifies the genesis keys and returns the stamp to store.
     pub fn verify_network(&self) -> Result<Option<NetworkStamp>> {
-        let (network_id, replica_count) = (*self.committee.network_id(), self.replica_count);
+        let (network_id, replica_count) =
+            (*self.membership.config.network_id(), self.replica_count);
         let directory = &self.config.data_directory;
         let path = directory.join(NetworkStamp::FILE_NAME);
         if let Ok(stamp) = read_json::<NetworkStamp>(&path) {
@@ -155,7 +157,7 @@ impl Setup {
         }
         let create_context =
             || format!("invalid genesis file {}", self.config.genesis_file.display());
-        self.committee.genesis().verify_keys().with_context(create_context)?;
+        self.membership.config.genesis().verify_keys().with_context(create_context)?;
         Ok(Some(NetworkStamp { network_id, replica_count }))
     }
 }

@@ -31,7 +31,7 @@ use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 
 use crate::Setup;
 pub use abandoned_backup::is_backup_abandoned;
@@ -63,7 +63,7 @@ pub struct Identity {
     /// The hash of the genesis file.
     pub network_id: Digest,
     /// The member.
-    pub member: MemberId,
+    pub member: AccountId,
     /// The node. It is recorded but not enforced: a node may start from a sibling's data.
     pub replica: ReplicaId,
 }
@@ -102,7 +102,7 @@ pub enum StorageError {
     #[error("{path} belongs to network {found}, not to network {expected}")]
     WrongNetwork { path: PathBuf, expected: Digest, found: Digest },
     #[error("{path} belongs to member {}, not to member {}", .found.0, .expected.0)]
-    WrongMember { path: PathBuf, expected: MemberId, found: MemberId },
+    WrongMember { path: PathBuf, expected: AccountId, found: AccountId },
     #[error("{path} is the data directory of a ledger, not of a node")]
     LedgerDirectory { path: PathBuf },
     #[error("{path} contains no readable log")]
@@ -174,7 +174,7 @@ fn get_history_position(stored: &StoredLog) -> io::Result<HistoryPosition> {
 
 impl From<&Setup> for Identity {
     fn from(setup: &Setup) -> Self {
-        let network_id = *setup.committee.network_id();
+        let network_id = *setup.membership.config.network_id();
         Self { network_id, member: setup.member, replica: setup.config.replica }
     }
 }

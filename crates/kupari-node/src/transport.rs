@@ -54,7 +54,7 @@ use kupari_protocol::scheduler::{
 };
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
@@ -88,7 +88,7 @@ const LINGER_TIME: Duration = Duration::from_secs(15);
 )]
 pub struct NodeId {
     /// The member.
-    pub member: MemberId,
+    pub member: AccountId,
     /// The index among the member's nodes.
     pub replica: ReplicaId,
 }
@@ -97,7 +97,7 @@ pub struct NodeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Endpoint {
     /// Whichever node leads another member.
-    Peer(MemberId),
+    Peer(AccountId),
     /// Another node of this member.
     Sibling(ReplicaId),
 }
@@ -154,26 +154,27 @@ impl Endpoint {
 
 impl Transport {
     /// Starts accepting on `listener` and dialing siblings, as a node that does not lead.
-    /// `routes` must have addresses for every member of `committee`.
+    /// `routes` must have addresses for every member of `membership`.
     pub fn start(
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         local: NodeId,
         keys: &SecretKeys,
         listener: Arc<TcpListener>,
         routes: Routes,
     ) -> io::Result<Self> {
-        let peer_budget = PeerBudget::new(committee.member_count());
-        let peer_scheduler = SharedScheduler::new(PingTiming::for_peers(committee.member_count()));
+        let peer_budget = PeerBudget::new(membership.registry.account_count());
+        let peer_scheduler =
+            SharedScheduler::new(PingTiming::for_peers(membership.registry.account_count()));
         let sibling_scheduler = SharedScheduler::new(PingTiming::SIBLINGS);
-        let forwarding = Forwarding::new(keys, committee.member_count());
+        let forwarding = Forwarding::new(keys, membership.registry.account_count());
         let [ticks, grant_ticks] = [TIMER_INTERVAL, Duration::from_millis(TICK_MS)].map(|period| {
             let mut ticks = interval(period);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             ticks
         });
         let handshaker = Arc::new(Handshaker {
-            policy: Mutex::new(Policy::new(&committee)),
-            committee,
+            policy: Mutex::new(Policy::new(&membership)),
+            membership,
             local,
             replica_count: routes.addresses[local.member.index()].len() as u8,
             tls: Tls::new(keys).map_err(io::Error::other)?,
@@ -211,7 +212,7 @@ impl Transport {
     /// Sets whether the other members should send their messages to this node.
     pub fn set_leading(&mut self, is_leading: bool) {
         self.update_role(|policy| policy.is_leading = is_leading);
-        for member in self.connector.handshaker.committee.clone().members() {
+        for member in self.connector.handshaker.membership.clone().registry.accounts() {
             self.send_on_all_links(member, |link| link.announce_role(is_leading));
         }
     }
@@ -245,7 +246,7 @@ impl Transport {
     /// Fails if another process runs with this node's identity, and was connected first.
     pub fn check_identity(&self) -> Result<(), DuplicateNodeError> {
         let handshaker = &self.connector.handshaker;
-        handshaker.lock_policy().identities.check_unique(&handshaker.committee, handshaker.local)
+        handshaker.lock_policy().identities.check_unique(&handshaker.membership, handshaker.local)
     }
 
     /// Returns each sibling of which a second process has recently tried to connect, and from where.
@@ -265,11 +266,11 @@ impl Transport {
     }
 
     /// Queues a small message for each connected node of `member`, whether or not it leads.
-    pub fn send_to_all_nodes(&mut self, member: MemberId, traffic: Traffic, bytes: &Bytes) {
+    pub fn send_to_all_nodes(&mut self, member: AccountId, traffic: Traffic, bytes: &Bytes) {
         self.send_on_all_links(member, |link| link.send_message(traffic, bytes.clone(), None));
     }
 
-    fn send_on_all_links(&mut self, member: MemberId, send: impl Fn(&Link) -> io::Result<()>) {
+    fn send_on_all_links(&mut self, member: AccountId, send: impl Fn(&Link) -> io::Result<()>) {
         let endpoint = Endpoint::Peer(member);
         let links = self.endpoints.get(&endpoint).into_iter().flat_map(|state| &state.links);
         let failures: Vec<_> =
@@ -304,13 +305,13 @@ impl Transport {
         // Each sender starts after its own index, so no member is always served last.
         let member_count = self.addresses.len() as u16;
         let local_index = self.connector.handshaker.local.member.0;
-        for index in (local_index + 1..member_count).chain(0..local_index) {
-            self.queue_message(Endpoint::Peer(MemberId(index)), traffic, bytes.clone(), false);
+        for index in (local_index + 1..member_count.into()).chain(0..local_index) {
+            self.queue_message(Endpoint::Peer(AccountId(index)), traffic, bytes.clone(), false);
         }
     }
 
     /// Returns the round trip to each connected member that has answered a ping, in no order.
-    pub fn list_round_trips(&self) -> Vec<(MemberId, RoundTrip)> {
+    pub fn list_round_trips(&self) -> Vec<(AccountId, RoundTrip)> {
         let links = self.endpoints.values().filter_map(EndpointState::get_sending_link);
         self.peers.scheduler.update(|scheduler, _| {
             links

@@ -33,10 +33,10 @@ pub(crate) struct Aggregation {
 
 impl Aggregation {
     pub fn new(step: &Step) -> Self {
-        let member_count = step.committee.member_count();
+        let member_count = step.membership.registry.account_count();
         Self {
             pacemaker: Pacemaker::new(&step.tuning, member_count),
-            ranking: Ranking::new(&step.committee),
+            ranking: Ranking::new(&step.membership),
             link_reporter: LinkReporter::new(step.member),
             aggregator: Aggregator::new(step),
             relay: Relay::default(),

@@ -20,7 +20,7 @@ pub(crate) mod view_age;
 
 use std::collections::BTreeMap;
 
-use kupari_types::{CertificateVerifier, MemberId};
+use kupari_types::{AccountId, CertificateVerifier};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
@@ -42,19 +42,19 @@ pub(crate) struct Chain {
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
-    pub refused_indexes: BTreeMap<MemberId, u64>,
+    pub refused_indexes: BTreeMap<AccountId, u64>,
 }
 
 impl Chain {
     pub fn new(step: &Step) -> Self {
-        let member_count = step.committee.member_count();
+        let member_count = step.membership.registry.account_count();
         Self {
             view_age: ViewAge::default(),
             recent: RecentBatches::new(member_count, step.tuning.recent_bytes),
             conflicts: Conflicts::new(member_count),
             named_blocks: NamedBlocks::default(),
             fetch_queue: FetchQueue::default(),
-            verifier: CertificateVerifier::new(step.committee.clone(), CERTIFICATE_CAPACITY),
+            verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
             refused_indexes: BTreeMap::new(),
         }
     }
@@ -64,7 +64,7 @@ impl Chain {
     pub fn from_test_step(step: &Step) -> Self {
         let mut chain = Self::new(step);
         chain.view_age.own_bound =
-            Some(view_age::HeightBound::from_answer(&step.committee, 0, u64::MAX));
+            Some(view_age::HeightBound::from_answer(&step.membership, 0, u64::MAX));
         chain
     }
 
@@ -74,9 +74,9 @@ impl Chain {
     }
 
     pub fn get_voter<'a>(&self, step: &'a Step) -> Voter<'a> {
-        let (committee, state) = (&step.committee, step.state());
+        let (membership, state) = (&step.membership, step.state());
         let view_age_ms =
-            self.view_age.compute_age_ms(committee, state.ledger().height, step.now_ms());
-        state.get_voter(committee, view_age_ms, step.has_quorum_connected())
+            self.view_age.compute_age_ms(membership, state.ledger().height, step.now_ms());
+        state.get_voter(membership, view_age_ms, step.has_quorum_connected())
     }
 }

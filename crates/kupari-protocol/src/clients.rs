@@ -290,7 +290,7 @@ impl Clients {
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::Reconcile { payee })
-                if payee > step.committee.ledger_payee() =>
+                if payee > step.membership.config.ledger_payee() =>
             {
                 step.respond(origin, Err(RequestError::NotFound));
                 return Ok(());

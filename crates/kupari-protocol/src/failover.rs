@@ -11,7 +11,7 @@ mod uplink;
 mod witness;
 
 pub(crate) use caller::WitnessCaller;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 pub(crate) use session_tag::SessionTag;
 pub(crate) use uplink::UplinkMonitor;
 pub(crate) use witness::Witness;
@@ -20,6 +20,6 @@ pub use witness::WitnessTable;
 use crate::message::{FailoverMessage, NodeMessage};
 use crate::{Effect, PeerMessage};
 
-fn create_send(to: MemberId, message: FailoverMessage) -> Effect {
+fn create_send(to: AccountId, message: FailoverMessage) -> Effect {
     Effect::SendPeer { to, message: PeerMessage::Node(NodeMessage::Failover(Box::new(message))) }
 }

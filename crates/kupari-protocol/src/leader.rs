@@ -18,7 +18,7 @@ use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{CutEntry, Digest, MemberId, Time};
+use kupari_types::{AccountId, CutEntry, Digest, Time};
 
 use crate::aggregation::Aggregation;
 use crate::api::{PaymentRequest, Request};
@@ -78,7 +78,7 @@ impl Leader {
         let mut step = Step::new(options, Gate::new(signer, first_index));
         report_due_rollback(&mut step);
         migration::upgrade_state(&mut step);
-        let member_count = step.committee.member_count();
+        let member_count = step.membership.registry.account_count();
         Self {
             term,
             chain: Chain::new(&step),
@@ -106,9 +106,12 @@ impl Leader {
         self.term
     }
 
-    pub fn iter_banned_members(&self) -> impl Iterator<Item = MemberId> {
+    pub fn iter_banned_members(&self) -> impl Iterator<Item = AccountId> {
         let step = &self.step;
-        step.committee.members().filter(|&peer| step.peers.is_banned(peer, step.now_ms()))
+        step.membership
+            .registry
+            .accounts()
+            .filter(|&peer| step.peers.is_banned(peer, step.now_ms()))
     }
 
     pub fn find_relayed_bundle(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
@@ -182,7 +185,7 @@ impl Leader {
     }
 
     pub fn handle_ledger_time(&mut self, TimeAnswer { nonce, unix_ms }: TimeAnswer) {
-        let (now, ledger) = (self.step.now, self.step.committee.ledger_payee());
+        let (now, ledger) = (self.step.now, self.step.membership.config.ledger_payee());
         self.step.clock.handle_answer(now, ledger, nonce, unix_ms);
     }
 
@@ -300,7 +303,7 @@ impl Leader {
     ) -> io::Result<bool> {
         self.clients.held_answers.is_sole_writer = replica.is_sole_writer();
         let step = &mut self.step;
-        let actions = step.gate.release(&step.committee, replica, committed.applied_index);
+        let actions = step.gate.release(&step.membership, replica, committed.applied_index);
         let has_actions = !actions.is_empty();
         for released in actions {
             match released {

@@ -14,7 +14,7 @@ mod v7;
 use std::io;
 
 use borsh::BorshDeserialize;
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::ledger::Lineage;
 
 use crate::chain::released::keep_headers;
@@ -24,14 +24,14 @@ use crate::step::Step;
 
 /// Consumes the state in a snapshot of `version`, which is 2 to 7.
 pub(crate) fn read_state(
-    committee: &Committee,
+    membership: &Membership,
     version: u32,
     bytes: &mut &[u8],
 ) -> io::Result<MemberState> {
     match version {
-        2 => Ok(v2::State::deserialize(bytes)?.migrate(committee)),
-        3 => Ok(v3::State::deserialize(bytes)?.migrate(committee)),
-        _ => v7::read_state(committee, version, bytes),
+        2 => Ok(v2::State::deserialize(bytes)?.migrate(membership)),
+        3 => Ok(v3::State::deserialize(bytes)?.migrate(membership)),
+        _ => v7::read_state(membership, version, bytes),
     }
 }
 
@@ -40,7 +40,8 @@ pub(crate) fn upgrade_state(step: &mut Step) {
     if !step.state().omitted_payments().is_enabled {
         step.record_lazily(MigrationRecord::EnableOmittedPayments);
     }
-    let chains = step.committee.members().map(|payer| step.state().get_locked_chain(payer));
+    let chains =
+        step.membership.registry.accounts().map(|payer| step.state().get_locked_chain(payer));
     let unaudited_locks = chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect();
     keep_headers(step, unaudited_locks);
 }

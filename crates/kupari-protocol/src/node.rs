@@ -14,7 +14,7 @@ use std::sync::Arc;
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
-use kupari_types::{Committee, Digest, MemberId, MemberSet, Time};
+use kupari_types::{AccountId, Digest, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -43,7 +43,7 @@ type Result<T = ()> = std::io::Result<T>;
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     /// The member that the node belongs to.
-    pub member: MemberId,
+    pub member: AccountId,
     /// Which of the member's nodes this is.
     pub replica: ReplicaId,
     /// The member's nodes in increasing order, without those that are declared lost.
@@ -89,7 +89,7 @@ pub struct NodeStatus {
 /// disk sync. After any error the node must be dropped.
 pub struct Node<H> {
     options: NodeOptions,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     signer: Arc<dyn Signer>,
     rng: StdRng,
     now: Time,
@@ -129,7 +129,7 @@ impl<H: HistoryStore> Node<H> {
     /// Starts a node from what its disk holds, which may be old or empty.
     pub fn new(
         options: NodeOptions,
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         signer: Arc<dyn Signer>,
         stored: StoredLog,
         mut history: H,
@@ -137,7 +137,7 @@ impl<H: HistoryStore> Node<H> {
     ) -> Result<Self> {
         let mut rng = StdRng::from_seed(options.seed);
         let (history_end, mut committed) =
-            MemberState::from_snapshot(&committee, options.member, stored.snapshot.as_ref())?;
+            MemberState::from_snapshot(&membership, options.member, stored.snapshot.as_ref())?;
         if !history.contains(history_end)? {
             let message = "the history ends before the position in the snapshot";
             return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, message));
@@ -158,10 +158,10 @@ impl<H: HistoryStore> Node<H> {
             replica: Replica::new(config, stored, now),
             is_standby: false,
             witness: Witness::new(rng.random(), siblings.collect()),
-            witness_caller: WitnessCaller::new(committee.clone(), options.member, signer.clone()),
+            witness_caller: WitnessCaller::new(membership.clone(), options.member, signer.clone()),
             uplink: UplinkMonitor::default(),
             forwarder: Forwarder::new(rng.random()),
-            watcher: Watcher::new(committee.clone(), options.member, options.replica),
+            watcher: Watcher::new(membership.clone(), options.member, options.replica),
             leaderless_state: None,
             snapshot_threshold: 0,
             feed_stalls: FeedStalls::default(),
@@ -173,10 +173,10 @@ impl<H: HistoryStore> Node<H> {
             ledger_update: None,
             ledger_health: LedgerHealth::default(),
             height_poller: HeightPoller::default(),
-            ledger_clock: LedgerClock::new(&committee),
+            ledger_clock: LedgerClock::new(&membership),
             effects: VecDeque::new(),
             options,
-            committee,
+            membership,
             signer,
             rng,
             now,
@@ -226,8 +226,9 @@ impl<H: HistoryStore> Node<H> {
     /// Takes one input.
     pub fn handle(&mut self, now: Time, input: Input) -> Result {
         self.set_time(now);
-        let (own_id, member_count) = (self.options.member, self.committee.member_count());
-        let is_peer = |member: MemberId| member != own_id && member.index() < member_count;
+        let (own_id, member_count) =
+            (self.options.member, self.membership.registry.account_count());
+        let is_peer = |member: AccountId| member != own_id && member.index() < member_count;
         match input {
             Input::PeerMessage {
                 from,
@@ -332,7 +333,7 @@ impl<H: HistoryStore> Node<H> {
         self.update_leadership()?;
         self.watch_ledger()?;
         self.take_snapshot_if_due();
-        self.feed_stalls.sample_state(&self.committee, &self.committed, self.now.monotonic_ms);
+        self.feed_stalls.sample_state(&self.membership, &self.committed, self.now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
@@ -516,7 +517,7 @@ impl<H: HistoryStore> Node<H> {
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
         let options = StepOptions {
-            committee: self.committee.clone(),
+            membership: self.membership.clone(),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
             ids: IdRegistry::new(state.outbox(), &inherited_history),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_replication::Write;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
@@ -22,11 +22,11 @@ use crate::watcher::LedgerLinkEvent;
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum Input {
     /// A message from another member, whose identity the transport has authenticated.
-    PeerMessage { from: MemberId, message: PeerMessage },
+    PeerMessage { from: AccountId, message: PeerMessage },
     /// The link to another member closed, or a new connection to it opened.
-    PeerLink { member: MemberId, is_connected: bool },
+    PeerLink { member: AccountId, is_connected: bool },
     /// The recent least round trip to each connected member, in milliseconds. At least once a second.
-    RoundTrips(Vec<(MemberId, u32)>),
+    RoundTrips(Vec<(AccountId, u32)>),
     /// A message from another node of this member.
     SiblingMessage { from: ReplicaId, message: SiblingMessage },
     /// The link to another node of this member closed or opened.
@@ -64,7 +64,7 @@ pub enum Input {
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum Effect {
     /// Sends a message to the leader of another member.
-    SendPeer { to: MemberId, message: PeerMessage },
+    SendPeer { to: AccountId, message: PeerMessage },
     /// Sends a message to the leader of every other member.
     Broadcast(PeerMessage),
     /// Sends a message to another node of this member.

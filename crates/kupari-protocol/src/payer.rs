@@ -16,7 +16,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, Header, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
+use kupari_types::{AccountId, Batch, Header, MAX_BATCH_PAYMENTS, SignedHeader};
 use rand::RngExt;
 
 use crate::aggregation::ranking::Ranking;
@@ -46,7 +46,7 @@ const SELF_ATTEMPT_PERIOD: u32 = 8;
 /// The member's signed batch, until its index is certified.
 struct Outstanding {
     batch: Arc<Batch>,
-    aggregator: MemberId,
+    aggregator: AccountId,
     attempt_count: u32,
     retry_ms: u64,
     /// The first attempt's `retry_ms`, without its extensions.
@@ -110,7 +110,7 @@ impl Payer {
         step: &Step,
         pacemaker: &Pacemaker,
         ranking: &Ranking,
-        aggregator: MemberId,
+        aggregator: AccountId,
     ) {
         if let Phase::Outstanding(outstanding) = &mut self.phase
             && outstanding.extension_count < MAX_EXTENSION_COUNT
@@ -124,7 +124,7 @@ impl Payer {
         }
     }
 
-    pub fn handle_certificate(&mut self, aggregator: MemberId, is_cycle_start: bool) {
+    pub fn handle_certificate(&mut self, aggregator: AccountId, is_cycle_start: bool) {
         self.is_cycle_start |= is_cycle_start;
         if let Phase::Outstanding(outstanding) = &mut self.phase {
             outstanding.has_seen_certificate = true;
@@ -155,7 +155,7 @@ impl Payer {
         let index = signed.header.index;
         self.submit(step, pacemaker, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
-            if step.committee.contains(payee) {
+            if step.membership.registry.contains(payee) {
                 step.send(payee, FeedMessage::Remittances { index, proof });
             }
         }

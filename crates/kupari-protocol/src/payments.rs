@@ -25,7 +25,7 @@ impl Payments {
         let failure_log = step.state().get_failure_log(step.member);
         Self {
             batch_builder: BatchBuilder::new(step.state()),
-            failure_backup: FailureBackup::new(&step.committee, failure_log),
+            failure_backup: FailureBackup::new(&step.membership, failure_log),
         }
     }
 }

@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Committee, Cut, MemberId};
+use kupari_types::{AccountId, Cut, Membership};
 
 pub(crate) use self::endorsement::{EndorsementPermit, Refusal, Validation};
 pub(crate) use self::locked_chain::LockedChain;
@@ -40,8 +40,8 @@ pub(crate) use self::session::{HeaderPermit, Session};
 pub(crate) const UNKNOWN_VIEW_AGE_MS: u64 = u64::MAX;
 
 /// Returns half the closing window, beyond which a view is stale.
-pub(crate) fn compute_max_view_age_ms(committee: &Committee) -> u64 {
-    let parameters = &committee.genesis().parameters;
+pub(crate) fn compute_max_view_age_ms(membership: &Membership) -> u64 {
+    let parameters = &membership.config.genesis().parameters;
     parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms) / 2
 }
 
@@ -60,7 +60,7 @@ pub(crate) enum Abstention {
 
 impl Abstention {
     /// Returns whether the member must neither endorse nor report on `payer`.
-    pub fn covers(self, cut: &Cut, payer: MemberId) -> bool {
+    pub fn covers(self, cut: &Cut, payer: AccountId) -> bool {
         match self {
             Self::AwaitingHeight => true,
             Self::Through(height) => cut.get_block_height(payer) <= height,
@@ -71,7 +71,7 @@ impl Abstention {
 /// What the member's votes depend on.
 #[derive(Clone, Copy)]
 pub(crate) struct Voter<'a> {
-    pub committee: &'a Committee,
+    pub membership: &'a Membership,
     pub cut: &'a Cut,
     /// By payer.
     pub locks: &'a [LockedChain],
@@ -84,7 +84,7 @@ pub(crate) struct Voter<'a> {
     pub has_quorum_connected: bool,
     pub released_headers: &'a ReleasedHeaders,
     /// By payer, the highest index at which a batch may have `RemittanceLayout::Sorted`.
-    pub sorted_layout_limits: &'a BTreeMap<MemberId, u64>,
+    pub sorted_layout_limits: &'a BTreeMap<AccountId, u64>,
 }
 
 impl Voter<'_> {
@@ -104,14 +104,14 @@ impl Voter<'_> {
 
     /// Returns whether a seal may have started unseen, and could time out before the member reports.
     pub fn is_view_stale(&self) -> bool {
-        self.view_age_ms > compute_max_view_age_ms(self.committee)
+        self.view_age_ms > compute_max_view_age_ms(self.membership)
     }
 
-    fn abstains_on(&self, payer: MemberId) -> bool {
+    fn abstains_on(&self, payer: AccountId) -> bool {
         self.abstention.is_some_and(|abstention| abstention.covers(self.cut, payer))
     }
 
-    fn get_outflow_limit(&self, payer: MemberId) -> u128 {
+    fn get_outflow_limit(&self, payer: AccountId) -> u128 {
         self.view.get_account(payer).compute_outflow_limit(self.cut.get_inflow(payer))
     }
 }

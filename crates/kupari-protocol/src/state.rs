@@ -9,7 +9,7 @@ use std::io;
 
 use kupari_replication::{Payload, StoredLog};
 use kupari_types::encoding::decode;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 pub(crate) use crate::chain::state::coverage::Coverage;
 pub(crate) use crate::chain::state::recovery::Recovery;
@@ -30,7 +30,7 @@ use crate::payments::state::PaymentsState;
 /// The state of one member. It changes only by records, so it is the same on all of its nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemberState {
-    pub(crate) member: MemberId,
+    pub(crate) member: AccountId,
     /// The Unix time of the latest record.
     pub(crate) time_ms: u64,
     pub(crate) chain: ChainState,
@@ -39,24 +39,24 @@ pub struct MemberState {
 }
 
 impl MemberState {
-    pub(crate) fn new(committee: &Committee, member: MemberId) -> Self {
+    pub(crate) fn new(membership: &Membership, member: AccountId) -> Self {
         Self {
             member,
             time_ms: 0,
-            chain: ChainState::new(committee),
+            chain: ChainState::new(membership),
             payments: PaymentsState::default(),
-            feed: FeedState::new(committee),
+            feed: FeedState::new(membership),
         }
     }
 
     /// Replays a stopped node's log, for offline settlement. Uncommitted entries are included:
     /// the heads, locks and evidence in them are verified, and harmless to submit.
     pub fn from_stored_log(
-        committee: &Committee,
-        member: MemberId,
+        membership: &Membership,
+        member: AccountId,
         stored: &StoredLog,
     ) -> io::Result<Self> {
-        let (_, mut state) = Self::from_snapshot(committee, member, stored.snapshot.as_ref())?;
+        let (_, mut state) = Self::from_snapshot(membership, member, stored.snapshot.as_ref())?;
         for entry in &stored.entries {
             state.apply_payload(&entry.payload, &mut HistorySink::Discard)?;
         }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::Limits;
 use kupari_types::ledger::{FraudProof, LedgerView, ReplicaId, Transaction};
-use kupari_types::{Committee, CutEntry, MemberId, MemberSet, Parameters, Time};
+use kupari_types::{AccountId, CutEntry, MemberSet, Membership, Parameters, Time};
 
 pub use self::ledger_heads::{LedgerHeads, MissingHeads};
 use self::lock_schedule::LockSubmission;
@@ -97,8 +97,8 @@ enum Reason {
 
 /// See the [module documentation](self).
 pub struct Watcher {
-    committee: Arc<Committee>,
-    member: MemberId,
+    membership: Arc<Membership>,
+    member: AccountId,
     replica: ReplicaId,
     /// The height of the latest view. The genesis view is not from the ledger, and is ignored.
     height: u64,
@@ -121,20 +121,20 @@ pub struct Watcher {
     is_comparison_due: bool,
     head_request: Option<Vec<u64>>,
     /// The unresolved proofs that `heads` gave, by payer. They outlast the head.
-    found_proofs: BTreeMap<MemberId, FraudProof>,
+    found_proofs: BTreeMap<AccountId, FraudProof>,
     /// As of the latest comparison that lacked no head. No task waits for these payers.
     unsettleable_payers: MemberSet,
     /// For each seal that lacks a head or locks, the block since which it does.
-    missing_lock_heights: BTreeMap<MemberId, u64>,
+    missing_lock_heights: BTreeMap<AccountId, u64>,
     /// The block since which a proof is unresolved.
     missing_proof_height: Option<u64>,
 }
 
 impl Watcher {
     /// Creates the watcher of one node.
-    pub fn new(committee: Arc<Committee>, member: MemberId, replica: ReplicaId) -> Self {
+    pub fn new(membership: Arc<Membership>, member: AccountId, replica: ReplicaId) -> Self {
         Self {
-            committee,
+            membership,
             member,
             replica,
             height: 0,
@@ -193,7 +193,7 @@ impl Watcher {
         let is_overdue = |&height: &u64| get_age(height) >= max_block_count;
         if let Some((start_height, payer)) = overdue_seals.min() {
             Some(SettlementStall::MissingLocks {
-                payer: self.committee.get_name(payer).to_owned(),
+                payer: self.membership.registry.get_name(payer).to_owned(),
                 deadline_height: start_height.saturating_add(window),
             })
         } else if let Some(height) = self.get_status().due_since_height.filter(is_overdue) {
@@ -201,7 +201,7 @@ impl Watcher {
         } else if let Some(height) = self.missing_proof_height.filter(is_overdue) {
             Some(SettlementStall::MissingProof(height))
         } else {
-            SettlementStall::from_unsettleable_payers(&self.committee, &self.unsettleable_payers)
+            SettlementStall::from_unsettleable_payers(&self.membership, &self.unsettleable_payers)
         }
     }
 
@@ -256,7 +256,7 @@ impl Watcher {
     fn compare_heads(&mut self, state: &impl SettlementState, view: &LedgerView) {
         self.found_proofs.extend(self.heads.iter_conflicts(state));
         self.found_proofs.retain(|_, proof| !proof.is_resolved(view));
-        match self.heads.find_unsettleable_payers(&self.committee, state, view) {
+        match self.heads.find_unsettleable_payers(&self.membership, state, view) {
             Ok(payers) => self.unsettleable_payers = payers,
             Err(missing) => self.head_request = Some(missing.list_head_indexes(state.cut(), view)),
         }
@@ -285,7 +285,7 @@ impl Watcher {
         let delay_blocks = self.compute_tier().min(self.get_parameters().closing_window_blocks / 2);
         let earlier_heights = std::mem::take(&mut self.missing_lock_heights);
         let (mut submissions, mut reports) = (Vec::new(), Vec::new());
-        for (payer, account) in self.committee.members().zip(&view.accounts) {
+        for (payer, account) in self.membership.registry.accounts().zip(&view.accounts) {
             let Some(seal) = &account.seal else { continue };
             reports.push((payer, account.generation));
             let Some(transaction) = create_lock_submission(state, view, &self.heads, payer) else {
@@ -309,7 +309,7 @@ impl Watcher {
         let report_bytes = Limits::compute_signed_size(&Transaction::ReportSeals(reports));
         // A member's nodes choose alike, and the ledger counts equal transactions once.
         let seed = view.height << u16::BITS | u64::from(self.member.0);
-        let limits = Limits::from_committee(&self.committee);
+        let limits = Limits::from_membership(&self.membership);
         lock_schedule::select_submissions(submissions, &limits, report_bytes, seed)
     }
 
@@ -403,7 +403,7 @@ impl Watcher {
         outflows: &Outflows,
         view: &LedgerView,
     ) {
-        let deadline_height = (self.committee.members())
+        let deadline_height = (self.membership.registry.accounts())
             .filter(|&payer| transactions::needs_checkpoint(state, view, &self.heads, payer))
             .filter_map(|payer| view.get_account(payer).seal.as_ref())
             .map(|seal| {
@@ -454,7 +454,8 @@ impl Watcher {
     ) -> Option<Transaction> {
         self.deadline_ms = u64::MAX;
         self.compare_heads(state, view);
-        let checkpoint = create_checkpoint(&self.committee, state, view, &self.unsettleable_payers);
+        let checkpoint =
+            create_checkpoint(&self.membership, state, view, &self.unsettleable_payers);
         if std::mem::take(&mut self.is_requested) && checkpoint.is_some() {
             let task = self.create_task(&self.collect_outflows(state), view.height);
             self.tasks[Reason::Request as usize] = Some(task);
@@ -470,7 +471,7 @@ impl Watcher {
     /// 48, ... nodes. So the usual task takes one checkpoint, and the last of 900 nodes waits for
     /// only 5 blocks.
     fn compute_tier(&self) -> u64 {
-        let member_count = self.committee.member_count() as u64;
+        let member_count = self.membership.registry.account_count() as u64;
         let first_member = self.interval_index.unwrap_or(0) % member_count;
         let member_rank = (u64::from(self.member.0) + member_count - first_member) % member_count;
         let rank = u64::from(self.replica) * member_count + member_rank;
@@ -478,26 +479,26 @@ impl Watcher {
     }
 
     fn collect_outflows(&self, state: &impl SettlementState) -> Outflows {
-        self.committee.members().map(|payer| state.cut().get_outflow(payer)).collect()
+        self.membership.registry.accounts().map(|payer| state.cut().get_outflow(payer)).collect()
     }
 
     fn count_offenders(&self, state: &impl SettlementState, view: &LedgerView) -> usize {
         let proofs = state.iter_evidence().chain(self.found_proofs.values());
         let accused: Vec<_> = proofs.map(|proof| proof.get_offenders()).collect();
-        let is_offender = |&member: &MemberId| {
+        let is_offender = |&member: &AccountId| {
             view.get_account(member).is_slashed
                 || accused.iter().any(|members| members.contains(member))
         };
-        self.committee.members().filter(is_offender).count()
+        self.membership.registry.accounts().filter(is_offender).count()
     }
 
     fn get_parameters(&self) -> Parameters {
-        self.committee.genesis().parameters
+        self.membership.config.genesis().parameters
     }
 }
 
-fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<Item = MemberId> {
-    let payers = (0..).map(MemberId).take(outflows.len());
+fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<Item = AccountId> {
+    let payers = (0..).map(AccountId).take(outflows.len());
     payers.filter(|&payer| outflows[payer.index()] > view.get_account(payer).accepted_outflow)
 }
 

@@ -9,7 +9,7 @@ mod corrupter;
 mod corruption;
 mod seals;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 pub(crate) use self::attacks::Adversary;
 pub use self::corrupter::{Corrupter, Observations, is_censored};
@@ -110,7 +110,7 @@ impl Behavior {
 }
 
 impl Simulation {
-    pub fn has_behavior(&self, member: MemberId, behavior: Behavior) -> bool {
+    pub fn has_behavior(&self, member: AccountId, behavior: Behavior) -> bool {
         self.config.members[member.index()].behaviors.contains(&behavior)
     }
 }

@@ -15,7 +15,9 @@ use kupari_protocol::PeerMessage;
 use kupari_protocol::api::MissingRange;
 use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Certificate, Committee, Cut, Digest, Generation, Header, MemberId, MemberSet};
+use kupari_types::{
+    AccountId, Certificate, Cut, Digest, Generation, Header, MemberSet, Membership,
+};
 
 pub(crate) use self::chains::Chains;
 use crate::Config;
@@ -30,7 +32,7 @@ struct Proposal {
 }
 
 pub(crate) struct Checker {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     quorum_size: usize,
     fault_tolerance: usize,
     pub byzantine: MemberSet,
@@ -39,7 +41,7 @@ pub(crate) struct Checker {
     /// By member.
     rollback_counts: Vec<u32>,
     /// Those of them that still count toward f, with the ledger's height at their latest rollback.
-    unrecovered: BTreeMap<MemberId, u64>,
+    unrecovered: BTreeMap<AccountId, u64>,
     /// Those that have contradicted an endorsement of their own. They count toward f for good.
     equivocators: MemberSet,
     ledger_height: u64,
@@ -47,30 +49,31 @@ pub(crate) struct Checker {
     /// By the message that endorsers sign.
     proposals: HashMap<Digest, Proposal>,
     /// By payer and index: the endorsers of each header.
-    endorsements: HashMap<(MemberId, u64), Vec<(Digest, MemberSet)>>,
+    endorsements: HashMap<(AccountId, u64), Vec<(Digest, MemberSet)>>,
     /// By honest payer: the headers that it signed.
     signed_headers: Vec<Vec<Header>>,
     /// By member and offset: the checksum of the history there.
-    history_checksums: HashMap<(MemberId, u64), u64>,
+    history_checksums: HashMap<(AccountId, u64), u64>,
     /// The payer, payee and amount of each batched payment that has a `process_after` or `expires_at`.
-    timed_payments: HashSet<(MemberId, MemberId, u64)>,
+    timed_payments: HashSet<(AccountId, AccountId, u64)>,
 }
 
 impl Checker {
-    pub fn new(config: &Config, committee: &Arc<Committee>) -> Self {
+    pub fn new(config: &Config, membership: &Arc<Membership>) -> Self {
         let (member_count, fault_tolerance) = (config.members.len(), config.get_fault_tolerance());
-        let is_byzantine = |member: &MemberId| !config.members[member.index()].behaviors.is_empty();
+        let is_byzantine =
+            |member: &AccountId| !config.members[member.index()].behaviors.is_empty();
         Self {
-            committee: committee.clone(),
+            membership: membership.clone(),
             quorum_size: (member_count + fault_tolerance) / 2 + 1,
             fault_tolerance,
-            byzantine: committee.members().filter(is_byzantine).collect(),
+            byzantine: membership.registry.accounts().filter(is_byzantine).collect(),
             rolled_back: MemberSet::default(),
             rollback_counts: vec![0; member_count],
             unrecovered: BTreeMap::new(),
             equivocators: MemberSet::default(),
             ledger_height: 0,
-            chains: Chains::new(committee),
+            chains: Chains::new(membership),
             proposals: HashMap::new(),
             endorsements: HashMap::new(),
             signed_headers: vec![Vec::new(); member_count],
@@ -79,19 +82,19 @@ impl Checker {
         }
     }
 
-    pub fn is_honest(&self, member: MemberId) -> bool {
+    pub fn is_honest(&self, member: AccountId) -> bool {
         !self.byzantine.contains(member)
     }
 
     /// Returns whether `member` is honest and has kept every acknowledged write.
-    pub fn is_intact(&self, member: MemberId) -> bool {
+    pub fn is_intact(&self, member: AccountId) -> bool {
         self.is_honest(member) && !self.rolled_back.contains(member)
     }
 
     /// Returns whether `payer` has signed a header that uses `sequence` in an earlier generation.
     pub fn has_signed_before_generation(
         &self,
-        payer: MemberId,
+        payer: AccountId,
         sequence: u64,
         generation: Generation,
     ) -> bool {
@@ -103,7 +106,7 @@ impl Checker {
 
     /// Returns the honest members that have endorsed `root`.
     pub fn get_honest_endorsers(&self, root: &Digest) -> MemberSet {
-        let message = Certificate::get_endorsed_message(&self.committee, root);
+        let message = Certificate::get_endorsed_message(&self.membership, root);
         self.proposals
             .get(&message)
             .map(|proposal| proposal.honest_endorsers.clone())
@@ -118,7 +121,7 @@ impl Checker {
         };
         self.chains.observe_batches(&bundle.batches);
         let root = bundle.build_tree().root();
-        let message = Certificate::get_endorsed_message(&self.committee, &root);
+        let message = Certificate::get_endorsed_message(&self.membership, &root);
         self.proposals.entry(message).or_insert_with(|| Proposal {
             root,
             headers: bundle
@@ -133,7 +136,7 @@ impl Checker {
     /// Records that the honest `endorser` signed `message`, and returns the endorsed headers.
     fn check_endorsement(
         &mut self,
-        endorser: MemberId,
+        endorser: AccountId,
         message: &Digest,
         ledger: &LedgerView,
     ) -> Outcome<&[(Header, Digest)]> {
@@ -173,7 +176,7 @@ impl Checker {
     }
 
     /// Takes the report of `member` that it cannot recover the ids of the payments in `range`.
-    fn check_unrecovered_range(&self, member: MemberId, range: &MissingRange) -> Outcome {
+    fn check_unrecovered_range(&self, member: AccountId, range: &MissingRange) -> Outcome {
         require!(!self.is_intact(member), Status, "member {member} has lost {range:?}");
         Ok(())
     }
@@ -190,7 +193,7 @@ impl Checker {
     /// Checks the ledger after a block against the certified chains.
     pub fn check_ledger(&mut self, view: &LedgerView, accepted: &Cut) -> Outcome {
         self.ledger_height = view.height;
-        for payer in self.committee.members() {
+        for payer in self.membership.registry.accounts() {
             if let Some(entry) =
                 accepted.get_entry(payer).filter(|entry| entry.head.header().is_seal())
             {
@@ -201,7 +204,7 @@ impl Checker {
         require!(!view.is_halted, ConflictingCertificates, "the ledger has halted");
         let settled_flows = self.chains.compute_settled_flows(view);
         let (mut deposit_sum, mut held_sum) = (0, view.forfeited);
-        for (member, account) in self.committee.members().zip(&view.accounts) {
+        for (member, account) in self.membership.registry.accounts().zip(&view.accounts) {
             require!(
                 !(account.is_slashed && self.is_honest(member)),
                 ConflictingSignatures,

@@ -10,7 +10,7 @@ use kupari_protocol::api::{
     AccountRequest, Balance, BalanceAlert, FeedRequest, FundsPolicy, PaymentOptions,
     PaymentRequest, PaymentStatus, Priority, QueueRequest, Request, RequestError, Response,
 };
-use kupari_types::{CertificateVerifier, MemberId, Remittance};
+use kupari_types::{AccountId, CertificateVerifier, Remittance};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -33,7 +33,7 @@ const EXPIRED_AGE_MS: u64 = 2 * MAX_CLOCK_SKEW_MS;
 const HEALED_INTERVAL_MS: u64 = 400;
 
 pub(crate) struct Client {
-    member: MemberId,
+    member: AccountId,
     pub payments: Vec<TrackedPayment>,
     pub feed: Feed,
     pub consumer: Consumer,
@@ -80,7 +80,7 @@ fn create_id(amount: u64) -> String {
 }
 
 impl Client {
-    pub fn new(member: MemberId) -> Self {
+    pub fn new(member: AccountId) -> Self {
         Self {
             member,
             payments: Vec::new(),
@@ -92,7 +92,7 @@ impl Client {
     }
 
     /// Adds a payment of about `unit_count` units, and returns its index.
-    pub fn add_payment(&mut self, payee: MemberId, unit_count: u64) -> usize {
+    pub fn add_payment(&mut self, payee: AccountId, unit_count: u64) -> usize {
         let amount = unit_count * AMOUNT_UNIT + self.payments.len() as u64;
         self.payments.push(TrackedPayment::new(PaymentRequest {
             remittance: Remittance::new(create_id(amount), "leg".to_owned()),
@@ -158,7 +158,7 @@ impl Simulation {
             if client.payments.len() as f64 > MAX_PAYMENT_COUNT as f64 * elapsed_share + 20.0 {
                 break;
             }
-            let payee = payee.unwrap_or(self.committee.ledger_payee());
+            let payee = payee.unwrap_or(self.membership.config.ledger_payee());
             let index = client.add_payment(payee, self.rng.random_range(1..=4));
             let (mut options, unix_ms) =
                 (PaymentOptions::default(), START_UNIX_MS + self.queue.now_ms());
@@ -353,7 +353,7 @@ impl Simulation {
 
     /// Returns whether `member` recorded something at `time_ms` and denied it to a later call, which
     /// was sent at `denied_ms`. Only a run with exact clocks can tell.
-    fn is_denied_after_recording(&self, member: MemberId, time_ms: u64, denied_ms: u64) -> bool {
+    fn is_denied_after_recording(&self, member: AccountId, time_ms: u64, denied_ms: u64) -> bool {
         self.checker.is_intact(member)
             && !self.config.fault_kinds.contains(&FaultKind::SkewClock)
             && !self.config.fault_kinds.contains(&FaultKind::BreakClock)
@@ -396,7 +396,7 @@ impl Simulation {
                 self.check_feed_page(group, generation, start_index, &call, result)
             }
             (CallKind::Receipt { sequence, amount }, Ok(Response::Receipt(receipt))) => {
-                let mut verifier = CertificateVerifier::new(self.committee.clone(), 1);
+                let mut verifier = CertificateVerifier::new(self.membership.clone(), 1);
                 let mut transfers = receipt.iter_transfers();
                 require!(
                     receipt.verify(&mut verifier).is_ok()
@@ -407,7 +407,7 @@ impl Simulation {
                     UncertifiedPayment,
                     "receipt of member {member} does not prove sequence {sequence}"
                 );
-                if self.committee.contains(receipt.payee) {
+                if self.membership.registry.contains(receipt.payee) {
                     let payee_group = receipt.payee.index();
                     self.send_request(
                         payee_group,

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use kupari_types::crypto::{
     Endorsement, EndorsementKey, PublicKey, SecretKeys, Signature, Signer, Verifier,
 };
-use kupari_types::{Digest, MemberId, MemberRecord, MemberSet};
+use kupari_types::{AccountId, Digest, MemberRecord, MemberSet};
 
 /// One use of a member's key.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +21,7 @@ pub(crate) enum KeyUse {
 
 /// Signs for one member, and records each message.
 pub(crate) struct RecordingSigner {
-    member: MemberId,
+    member: AccountId,
     key_uses: Mutex<Vec<KeyUse>>,
 }
 
@@ -30,7 +30,7 @@ pub(crate) struct SimulatedVerifier {
     pub member_count: usize,
 }
 
-fn compute_tag(member: MemberId, message: &Digest) -> u64 {
+fn compute_tag(member: AccountId, message: &Digest) -> u64 {
     let mut hasher = DefaultHasher::new();
     (member, message).hash(&mut hasher);
     hasher.finish()
@@ -61,7 +61,7 @@ pub(crate) fn get_ledger_keys() -> Arc<SecretKeys> {
 }
 
 /// Returns a genesis record whose keys are distinct placeholders.
-pub(crate) fn create_member_record(member: MemberId, deposit: u64, bond: u64) -> MemberRecord {
+pub(crate) fn create_member_record(member: AccountId, deposit: u64, bond: u64) -> MemberRecord {
     MemberRecord {
         name: format!("member-{member}"),
         signing_key: PublicKey(encode_tag(member.0.into())),
@@ -73,7 +73,7 @@ pub(crate) fn create_member_record(member: MemberId, deposit: u64, bond: u64) ->
 }
 
 impl RecordingSigner {
-    pub fn new(member: MemberId) -> Arc<Self> {
+    pub fn new(member: AccountId) -> Arc<Self> {
         Arc::new(Self { member, key_uses: Mutex::default() })
     }
 
@@ -104,7 +104,7 @@ impl Signer for RecordingSigner {
 }
 
 impl Verifier for SimulatedVerifier {
-    fn verify_signatures(&self, items: &[(MemberId, Digest, Signature)]) -> bool {
+    fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         items.iter().all(|(signer, message, signature)| {
             signer.index() < self.member_count
                 && signature.0 == encode_tag(compute_tag(*signer, message))

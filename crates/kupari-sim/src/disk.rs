@@ -6,7 +6,7 @@ use kupari_protocol::WitnessTable;
 use kupari_protocol::history::MemoryHistory;
 use kupari_replication::{Payload, StoredLog, Write};
 use kupari_types::encoding::encode;
-use kupari_types::{Header, MemberId};
+use kupari_types::{AccountId, Header};
 use memchr::memmem;
 
 /// The durable contents of a disk. A clone is a backup.
@@ -69,7 +69,7 @@ impl Disk {
 
     /// Iterates over the durable headers of `payer` at `index`, whose encodings start with the
     /// version marker and these two.
-    pub fn iter_headers(&self, payer: MemberId, index: u64) -> impl Iterator<Item = Header> + '_ {
+    pub fn iter_headers(&self, payer: AccountId, index: u64) -> impl Iterator<Item = Header> + '_ {
         let finder = memmem::Finder::new(&encode(&(u16::MAX, payer, index))).into_owned();
         self.iter_payloads().flat_map(move |bytes| {
             let decode_at = |offset| borsh::BorshDeserialize::deserialize(&mut &bytes[offset..]);

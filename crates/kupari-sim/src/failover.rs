@@ -3,7 +3,7 @@
 use kupari_protocol::message::{FailoverMessage, NodeMessage, SignedRequest};
 use kupari_protocol::{Effect, Input, PeerMessage, WitnessTable};
 use kupari_replication::WitnessRequest;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::{Transaction, WriterRecord};
 use rand::RngExt;
 
@@ -17,7 +17,7 @@ impl Simulation {
     pub fn send_to_all_nodes(
         &mut self,
         sender: HostId,
-        to: MemberId,
+        to: AccountId,
         mut message: PeerMessage,
         delay_ms: u64,
     ) {
@@ -37,7 +37,7 @@ impl Simulation {
         // The groups after the first of each member are those of Byzantine twins.
         let groups = [&self.groups[to.index()]]
             .into_iter()
-            .chain(&self.groups[self.committee.member_count()..]);
+            .chain(&self.groups[self.membership.registry.account_count()..]);
         let hosts =
             groups.flat_map(|group| &group.hosts).filter(|&&host| self.hosts[host].member == to);
         let receivers: Vec<_> =
@@ -82,7 +82,7 @@ impl Simulation {
                 && let FailoverMessage::Request(SignedRequest { request, .. }) = **message
                 && !key_uses.is_empty()
             {
-                let digest = SignedRequest::get_signed_message(&self.committee, &request);
+                let digest = SignedRequest::get_signed_message(&self.membership, &request);
                 key_uses.retain(
                     |key_use| !matches!(key_use, KeyUse::Sign(signed) if *signed == digest),
                 );
@@ -114,13 +114,13 @@ impl Simulation {
             self.hosts[witness_host].has_lost_writes
                 || record.is_some_and(|record| record.ballot >= ballot)
         };
-        let witnesses = self.committee.members().filter(|&witness| {
+        let witnesses = self.membership.registry.accounts().filter(|&witness| {
             witness != member
                 && (!self.checker.is_intact(witness)
                     || self.groups[witness.index()].hosts.iter().any(has_record))
         });
         self.hosts[host].proposed_record.ballot >= ballot
-            && witnesses.count() + 1 >= self.committee.quorum_size()
+            && witnesses.count() + 1 >= self.membership.committee.quorum_size()
     }
 
     /// Returns whether the sibling of `host` has been a voter since the latest claim of `host`.

@@ -1,7 +1,7 @@
 //! Crash, network, clock, disk and ledger faults, kept within the fault model.
 
 use kupari_types::ledger::{DAY_MS, Transaction};
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -106,7 +106,7 @@ impl Simulation {
         leader.filter(|_| self.rng.random_bool(0.4)).unwrap_or(host)
     }
 
-    pub fn find_leader(&self, member: MemberId) -> Option<HostId> {
+    pub fn find_leader(&self, member: AccountId) -> Option<HostId> {
         let hosts = self.groups[member.index()].hosts.iter();
         let get_leadership =
             |&host: &HostId| Some((self.hosts[host].process.as_ref()?.leading_since_ms?, host));
@@ -267,7 +267,7 @@ impl Simulation {
     }
 
     /// Copies each disk of `member` as it is, without stopping its node.
-    pub fn back_up_member(&mut self, member: MemberId) {
+    pub fn back_up_member(&mut self, member: AccountId) {
         for &host in &self.groups[member.index()].hosts {
             let host = &mut self.hosts[host];
             if host.backups.len() == MAX_BACKUP_COUNT {

@@ -9,7 +9,7 @@ use kupari_protocol::message::AggregationMessage;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, WitnessTable};
 use kupari_replication::Write;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{MemberId, Time};
+use kupari_types::{AccountId, Time};
 use rand::RngExt;
 
 use crate::client::Call;
@@ -39,7 +39,7 @@ pub(crate) struct ProcessId {
 
 pub(crate) struct Host {
     pub group: GroupId,
-    pub member: MemberId,
+    pub member: AccountId,
     pub replica: ReplicaId,
     pub disk: Disk,
     pub backups: Vec<DiskImage>,
@@ -84,7 +84,7 @@ pub(crate) struct Process {
 }
 
 impl Host {
-    pub fn new(group: GroupId, member: MemberId, replica: ReplicaId) -> Self {
+    pub fn new(group: GroupId, member: AccountId, replica: ReplicaId) -> Self {
         Self {
             group,
             member,
@@ -143,11 +143,11 @@ impl Simulation {
             seed: self.rng.random(),
             tuning: self.config.tuning.clone(),
         };
-        let (signer, committee) = (RecordingSigner::new(host.member), self.committee.clone());
+        let (signer, membership) = (RecordingSigner::new(host.member), self.membership.clone());
         let DiskImage { log, history, witness_table } = host.disk.durable.clone();
         let now = host.read_clocks(now_ms, now_ms);
         let mut node =
-            Node::new(options, committee, signer.clone(), log, history, now).map_err(|error| {
+            Node::new(options, membership, signer.clone(), log, history, now).map_err(|error| {
                 violation!(NodeContract, "{} cannot start: {error}", host.get_name())
             })?;
         node.load_witness_table(witness_table);
@@ -303,7 +303,7 @@ impl Simulation {
             Effect::SendPeer { to, message } => self.send_to_peers(id.host, [to], message)?,
             Effect::Broadcast(message) => {
                 let sender = host.member;
-                let peers = self.committee.members().filter(|&member| member != sender);
+                let peers = self.membership.registry.accounts().filter(|&member| member != sender);
                 self.send_to_peers(id.host, peers, message)?;
             }
             Effect::FetchSettlements(query) => self.send_settlements(id, query),

@@ -14,7 +14,7 @@ use kupari_types::ledger::{
     AcceptedHeads, HeightAnswer, LedgerStatement, LedgerUpdate, LedgerView, SignedTransaction,
     TimeAnswer, Transaction,
 };
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 use rand::RngExt;
 
 use self::settlements::Settlements;
@@ -42,13 +42,14 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(committee: &Arc<Committee>, seed: u64) -> Self {
-        let mut view = LedgerView::from_genesis(committee);
+    pub fn new(membership: &Arc<Membership>, seed: u64) -> Self {
+        let mut view = LedgerView::from_genesis(membership);
         view.accounts.iter_mut().for_each(|account| account.wallet = OPENING_WALLET);
-        let contract = Contract::from_view(committee.clone(), get_ledger_keys(), &view, Vec::new());
+        let contract =
+            Contract::from_view(membership.clone(), get_ledger_keys(), &view, Vec::new());
         Self {
-            server: MemoryLedger::from_contract(committee.clone(), contract),
-            signature: sign_view(committee, &view),
+            server: MemoryLedger::from_contract(membership.clone(), contract),
+            signature: sign_view(membership, &view),
             settlements: Settlements::default(),
             storage: Storage::new(seed),
             is_down: false,
@@ -67,8 +68,8 @@ impl Ledger {
     }
 }
 
-pub(crate) fn sign_view(committee: &Committee, view: &LedgerView) -> Signature {
-    get_ledger_keys().sign(&view.compute_digest(committee))
+pub(crate) fn sign_view(membership: &Membership, view: &LedgerView) -> Signature {
+    get_ledger_keys().sign(&view.compute_digest(membership))
 }
 
 impl Simulation {
@@ -81,9 +82,9 @@ impl Simulation {
     pub fn publish_block(&mut self) -> Outcome {
         let executed = self.ledger.server.produce_block(self.read_ledger_clock());
         self.ledger.storage.commit_block(&executed.block, self.ledger.server.contract());
-        self.ledger.signature = sign_view(&self.committee, &executed.view);
+        self.ledger.signature = sign_view(&self.membership, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
-        self.ledger.settlements.record_block(&self.committee, &executed, accepted);
+        self.ledger.settlements.record_block(&self.membership, &executed, accepted);
         for status in executed.statuses {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);
@@ -147,15 +148,15 @@ impl Simulation {
 
     pub fn sign_transaction(
         &self,
-        sender: MemberId,
+        sender: AccountId,
         transaction: Transaction,
     ) -> SignedTransaction {
         let (signer, height) = (RecordingSigner::new(sender), self.ledger.view().height);
-        SignedTransaction::sign(&self.committee, sender, signer.as_ref(), height, transaction)
+        SignedTransaction::sign(&self.membership, sender, signer.as_ref(), height, transaction)
     }
 
     /// Sends `transaction` as the operator of `sender` would.
-    pub fn submit_as_member(&mut self, sender: MemberId, transaction: Transaction) {
+    pub fn submit_as_member(&mut self, sender: AccountId, transaction: Transaction) {
         let event = Event::SubmitTransaction(Box::new(self.sign_transaction(sender, transaction)));
         self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
     }

@@ -19,7 +19,7 @@ use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
-use kupari_types::{Committee, MemberId, Time};
+use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
@@ -28,7 +28,7 @@ use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::ledger::sign_view;
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
-use crate::simulation::{START_UNIX_MS, create_committee};
+use crate::simulation::{START_UNIX_MS, create_membership};
 use crate::{Config, SimulationRng};
 
 const CLIENT_INTERVAL_MS: u64 = 5;
@@ -60,7 +60,7 @@ struct LoadSimulation {
     links: Links<PeerMessage>,
     /// A member's index is also its host's.
     members: Vec<Member>,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     ledger: MemoryLedger,
     block_interval_ms: u64,
     workload: Workload,
@@ -80,12 +80,13 @@ impl LoadSimulation {
         config.parameters.settlement_interval_ms = 3_600_000;
         // Bundles of the same size are relayed at any member count.
         config.tuning.max_direct_bytes = config.tuning.max_direct_bytes * member_count / 300;
-        let (committee, mut rng) = (create_committee(&config), SimulationRng::seed_from_u64(seed));
-        let create_member = |member: MemberId| {
+        let (membership, mut rng) =
+            (create_membership(&config), SimulationRng::seed_from_u64(seed));
+        let create_member = |member: AccountId| {
             let (seed, tuning) = (rng.random(), config.tuning.clone());
             let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
             let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
-            let node = Node::new(options, committee.clone(), signer, log, history, create_time(0));
+            let node = Node::new(options, membership.clone(), signer, log, history, create_time(0));
             Member {
                 node: node.expect("an empty disk is valid"),
                 inbox: Vec::new(),
@@ -100,10 +101,10 @@ impl LoadSimulation {
         let mut simulation = Self {
             rate: 0,
             rewriter: None,
-            members: committee.members().map(create_member).collect(),
+            members: membership.registry.accounts().map(create_member).collect(),
             links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
-            ledger: MemoryLedger::new(committee.clone(), get_ledger_keys()),
-            committee,
+            ledger: MemoryLedger::new(membership.clone(), get_ledger_keys()),
+            membership,
             block_interval_ms: config.parameters.block_interval_ms,
             workload: Workload::new(member_count, rng.random()),
             delayed_inputs: EventQueue::new(),
@@ -134,7 +135,7 @@ impl LoadSimulation {
     fn report_link(&mut self, [first, second]: [usize; 2]) {
         let is_connected = self.links.is_connected(first, second);
         for (local, remote) in [(first, second), (second, first)] {
-            let member = MemberId(remote as u16);
+            let member = AccountId(remote as u32);
             self.members[local].inbox.push(Input::PeerLink { member, is_connected });
         }
     }
@@ -145,7 +146,7 @@ impl LoadSimulation {
             if now_ms.is_multiple_of(self.block_interval_ms) {
                 self.ledger.produce_block(START_UNIX_MS + now_ms);
                 let view = self.ledger.view().clone();
-                let signature = sign_view(&self.committee, &view);
+                let signature = sign_view(&self.membership, &view);
                 let input =
                     Input::LedgerUpdate(LedgerUpdate { view, signature, entries: Vec::new() });
                 self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
@@ -165,12 +166,12 @@ impl LoadSimulation {
         while let Some(output) = self.links.poll_output(self.now_ms) {
             match output {
                 LinkOutput::Message { from, to, payload: message } => {
-                    let from = MemberId(from as u16);
+                    let from = AccountId(from as u32);
                     self.members[to].inbox.push(Input::PeerMessage { from, message });
                 }
                 LinkOutput::RoundTrips { host, round_trips_ms } => {
                     let by_peer =
-                        round_trips_ms.into_iter().map(|(peer, ms)| (MemberId(peer as u16), ms));
+                        round_trips_ms.into_iter().map(|(peer, ms)| (AccountId(peer as u32), ms));
                     self.members[host].inbox.push(Input::RoundTrips(by_peer.collect()));
                 }
                 LinkOutput::Reconnected(hosts) => self.report_link(hosts),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use kupari_protocol::message::NodeMessage;
 use kupari_protocol::{Input, MAX_PEER_MESSAGE_BYTES, PeerMessage, SiblingMessage};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
@@ -22,7 +22,7 @@ const MAX_LONG_DELAY_MS: u64 = 4_000;
 const MEAN_LINK_DETECTION_MS: u64 = 15;
 
 /// Decides, from the sender and the receiver, whether a peer message is delivered.
-pub(crate) type MessageFilter = Box<dyn FnMut(MemberId, MemberId, &PeerMessage) -> bool>;
+pub(crate) type MessageFilter = Box<dyn FnMut(AccountId, AccountId, &PeerMessage) -> bool>;
 type SiblingObserver = Box<dyn FnMut(&SiblingMessage)>;
 
 pub(crate) struct Network {
@@ -54,7 +54,7 @@ type Endpoint = (ProcessId, Option<u64>);
 /// The connections that a process has been told about.
 #[derive(Default)]
 pub(crate) struct Links {
-    peers: BTreeMap<MemberId, Endpoint>,
+    peers: BTreeMap<AccountId, Endpoint>,
     siblings: BTreeMap<ReplicaId, Endpoint>,
 }
 
@@ -163,7 +163,7 @@ impl Simulation {
     pub fn send_to_peers(
         &mut self,
         sender: HostId,
-        recipients: impl IntoIterator<Item = MemberId>,
+        recipients: impl IntoIterator<Item = AccountId>,
         message: PeerMessage,
     ) -> Outcome {
         let bytes = encode(&message);
@@ -189,7 +189,7 @@ impl Simulation {
     pub fn send_on_link(
         &mut self,
         sender: HostId,
-        to: MemberId,
+        to: AccountId,
         message: PeerMessage,
         delay_ms: u64,
     ) {

@@ -6,7 +6,7 @@ use kupari_protocol::MemberState;
 use kupari_protocol::api::{MAX_WAIT_MS, PaymentStatus};
 use kupari_protocol::history::HistoryStore;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 
 use crate::client::{AMOUNT_UNIT, TotalKey, TrackedPayment};
 use crate::report::{Outcome, require, violation};
@@ -76,7 +76,8 @@ impl Simulation {
     }
 
     fn count_byzantine_payments(&self) -> usize {
-        let payers = self.committee.members().filter(|&payer| !self.checker.is_honest(payer));
+        let payers =
+            self.membership.registry.accounts().filter(|&payer| !self.checker.is_honest(payer));
         payers.map(|payer| self.checker.chains.get_payments(payer).len()).sum()
     }
 
@@ -98,7 +99,7 @@ impl Simulation {
         }
     }
 
-    fn check_finished(&mut self, member: MemberId) -> Outcome {
+    fn check_finished(&mut self, member: AccountId) -> Outcome {
         self.check_nodes_agree(member)?;
         let (client, view) = (&self.groups[member.index()].client, self.ledger.view());
         let is_intact = self.checker.is_intact(member);
@@ -136,13 +137,13 @@ impl Simulation {
         Ok(())
     }
 
-    fn get_state(&self, member: MemberId) -> &MemberState {
+    fn get_state(&self, member: AccountId) -> &MemberState {
         let host = &self.hosts[self.groups[member.index()].hosts[0]];
         host.process.as_ref().expect("all nodes run").node.get_committed_state()
     }
 
     /// Checks that the cut of `member` has every honest payment, and is in its feed and settled.
-    fn check_cut_is_settled(&self, member: MemberId) -> Outcome {
+    fn check_cut_is_settled(&self, member: AccountId) -> Outcome {
         let (group, state) = (&self.groups[member.index()], self.get_state(member));
         require!(state.iter_evidence().count() == 0, Progress, "member {member} holds evidence");
         let (cut, account) = (state.cut(), self.ledger.view().get_account(member));
@@ -155,11 +156,14 @@ impl Simulation {
             Progress,
             "member {member} reports {balance:?}, but has saved {saved} and {account:?}"
         );
-        self.committee.members().try_for_each(|payer| self.check_payer_is_settled(member, payer))
+        self.membership
+            .registry
+            .accounts()
+            .try_for_each(|payer| self.check_payer_is_settled(member, payer))
     }
 
     /// Checks that the payments of `payer` are in the cut and the feed of `member`, and settled.
-    fn check_payer_is_settled(&self, member: MemberId, payer: MemberId) -> Outcome {
+    fn check_payer_is_settled(&self, member: AccountId, payer: AccountId) -> Outcome {
         let (group, chains) = (&self.groups[member.index()], &self.checker.chains);
         let cut = self.get_state(member).cut();
         require!(
@@ -204,7 +208,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn check_nodes_agree(&mut self, member: MemberId) -> Outcome {
+    fn check_nodes_agree(&mut self, member: AccountId) -> Outcome {
         let mut history_ends = Vec::new();
         for &host in &self.groups[member.index()].hosts {
             let name = self.hosts[host].get_name();
@@ -227,7 +231,7 @@ impl Simulation {
     }
 
     /// Checks that the chain of `member` has exactly the payments that its client believes.
-    fn check_final_chain(&mut self, member: MemberId) -> Outcome {
+    fn check_final_chain(&mut self, member: AccountId) -> Outcome {
         let (client, chains) = (&self.groups[member.index()].client, &self.checker.chains);
         for (sequence, &(payee, amount)) in chains.get_payments(member) {
             let index = (amount % AMOUNT_UNIT) as usize;

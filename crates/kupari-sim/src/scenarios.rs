@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{Bundle, ChainMessage};
-use kupari_types::{Batch, CertifiedHeader, Head, MemberId};
+use kupari_types::{AccountId, Batch, CertifiedHeader, Head};
 
 use crate::Config;
 use crate::byzantine::Behavior;
@@ -28,7 +28,7 @@ use crate::host::HostId;
 use crate::report::{Outcome, require};
 use crate::simulation::Simulation;
 
-const BYZANTINE: MemberId = MemberId(0);
+const BYZANTINE: AccountId = AccountId(0);
 const DEPOSIT: u64 = 1_000 * AMOUNT_UNIT;
 const TIMEOUT_MS: u64 = 120_000;
 
@@ -59,36 +59,36 @@ impl Simulation {
         })
     }
 
-    fn get_certified_index(&self, payer: MemberId) -> u64 {
+    fn get_certified_index(&self, payer: AccountId) -> u64 {
         self.checker.chains.cut().get_index(payer)
     }
 
-    fn get_hosts(&self, member: MemberId) -> Vec<HostId> {
+    fn get_hosts(&self, member: AccountId) -> Vec<HostId> {
         self.groups[member.index()].hosts.clone()
     }
 
-    fn get_lock(&self, holder: MemberId, payer: MemberId) -> Option<Arc<Batch>> {
+    fn get_lock(&self, holder: AccountId, payer: AccountId) -> Option<Arc<Batch>> {
         let process = self.hosts[self.find_leader(holder)?].process.as_ref()?;
         process.node.get_committed_state().get_lock(payer).cloned()
     }
 
-    fn crash_member(&mut self, member: MemberId) {
+    fn crash_member(&mut self, member: AccountId) {
         self.get_hosts(member).into_iter().for_each(|host| self.crash_process(host));
     }
 
-    fn start_member(&mut self, member: MemberId) -> Outcome {
+    fn start_member(&mut self, member: AccountId) -> Outcome {
         self.get_hosts(member).into_iter().try_for_each(|host| self.start_process(host))
     }
 
     fn set_filter(
         &mut self,
-        filter: impl FnMut(MemberId, MemberId, &PeerMessage) -> bool + 'static,
+        filter: impl FnMut(AccountId, AccountId, &PeerMessage) -> bool + 'static,
     ) {
         self.network.filter = Some(Box::new(filter));
     }
 
     /// Has the client of `payer` pay, waits until the payment is saved, and returns its amount.
-    fn pay_and_wait(&mut self, payer: MemberId, payee: MemberId) -> Outcome<u64> {
+    fn pay_and_wait(&mut self, payer: AccountId, payee: AccountId) -> Outcome<u64> {
         let index = self.groups[payer.index()].client.add_payment(payee, 1);
         self.wait_for("a payment to be saved", |simulation| {
             simulation.groups[payer.index()].client.payments[index].get_saved_sequence().is_some()
@@ -97,7 +97,7 @@ impl Simulation {
     }
 
     /// Has each of `payers` pay the next one now.
-    fn submit_payment_from_each(&mut self, payers: &[MemberId]) {
+    fn submit_payment_from_each(&mut self, payers: &[AccountId]) {
         for (payer, &payee) in payers.iter().zip(payers.iter().cycle().skip(1)) {
             let index = self.groups[payer.index()].client.add_payment(payee, 1);
             self.submit_payments(payer.index(), &[index]);
@@ -107,8 +107,8 @@ impl Simulation {
     /// Has `endorsers` endorse the next batch of [`BYZANTINE`], and shows nobody the result.
     fn propose_next_batch(
         &mut self,
-        payments: &[(MemberId, u64)],
-        endorsers: &[MemberId],
+        payments: &[(AccountId, u64)],
+        endorsers: &[AccountId],
     ) -> Outcome<Arc<Bundle>> {
         let batch = self.create_batch(&self.checker.chains.cut().clone(), BYZANTINE, payments);
         let bundle = self.propose_bundle(BYZANTINE, vec![batch], endorsers);
@@ -121,7 +121,7 @@ impl Simulation {
         Head::new(&bundle.batches[0], &certificate, &bundle.build_tree(), 0).certified
     }
 
-    fn reveal_certificate(&mut self, bundle: &Bundle, recipients: &[MemberId]) -> Outcome {
+    fn reveal_certificate(&mut self, bundle: &Bundle, recipients: &[AccountId]) -> Outcome {
         let message = PeerMessage::Chain(ChainMessage::Certified(Box::new(
             self.get_certified_header(bundle),
         )));
@@ -130,13 +130,13 @@ impl Simulation {
     }
 
     /// Has every honest member endorse and apply the next batch of [`BYZANTINE`].
-    fn certify_publicly(&mut self, payments: &[(MemberId, u64)]) -> Outcome {
+    fn certify_publicly(&mut self, payments: &[(AccountId, u64)]) -> Outcome {
         let honest_members: Vec<_> = self.iter_honest_members().collect();
         let bundle = self.propose_next_batch(payments, &honest_members)?;
         self.reveal_certificate(&bundle, &honest_members)
     }
 
-    fn wait_for_settled_balance(&mut self, member: MemberId, expected: u64) -> Outcome {
+    fn wait_for_settled_balance(&mut self, member: AccountId, expected: u64) -> Outcome {
         self.wait_for("a settled balance", |simulation| {
             simulation.ledger.view().get_account(member).settled == u128::from(expected)
         })
@@ -147,7 +147,7 @@ impl Simulation {
 fn fault_free_network_delivers_every_detail_and_settles() -> Outcome {
     let mut simulation = start_network(create_config(4, 0))?;
     for (payer, payee) in [(0, 1), (1, 2), (1, 4), (3, 0)] {
-        simulation.pay_and_wait(MemberId(payer), MemberId(payee))?;
+        simulation.pay_and_wait(AccountId(payer), AccountId(payee))?;
     }
     simulation.finish()?;
     assert!(simulation.groups.iter().all(|group| group.client.feed.has_all_details()));

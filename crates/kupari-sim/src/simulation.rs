@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kupari_protocol::Input;
 use kupari_types::ledger::SignedTransaction;
-use kupari_types::{Committee, Currency, Genesis, MemberId};
+use kupari_types::{AccountId, Currency, Genesis, Membership};
 use rand::{RngExt, SeedableRng};
 
 use crate::byzantine::{Adversary, Behavior};
@@ -48,7 +48,7 @@ pub(crate) type GroupId = usize;
 
 /// The nodes that replicate one log. A member has one group, or two if it runs twins.
 pub(crate) struct Group {
-    pub member: MemberId,
+    pub member: AccountId,
     /// By replica id.
     pub hosts: Vec<HostId>,
     pub client: Client,
@@ -56,7 +56,7 @@ pub(crate) struct Group {
 
 pub(crate) struct Simulation {
     pub config: Config,
-    pub committee: Arc<Committee>,
+    pub membership: Arc<Membership>,
     pub rng: SimulationRng,
     pub queue: EventQueue<Event>,
     pub groups: Vec<Group>,
@@ -87,8 +87,8 @@ pub fn run_simulation(config: Config) -> Result<Report, Violation> {
     Ok(Report { fingerprint: simulation.trace_hasher.finish(), ..simulation.report })
 }
 
-pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
-    let members = (0..).map(MemberId).zip(&config.members);
+pub(crate) fn create_membership(config: &Config) -> Arc<Membership> {
+    let members = (0..).map(AccountId).zip(&config.members);
     let genesis = Genesis {
         // The network id ranks aggregators and relays, so recorded seeds depend on this version.
         format_version: Genesis::LEGACY_FORMAT_VERSION,
@@ -102,31 +102,33 @@ pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),
     };
     let verifier = Box::new(SimulatedVerifier { member_count: config.members.len() });
-    Arc::new(Committee::with_verifier(genesis, verifier).expect("the genesis is valid"))
+    Arc::new(Membership::with_verifier(genesis, verifier).expect("the genesis is valid"))
 }
 
 impl Simulation {
     /// Starts the ledger, every node, the clients and the adversary.
     pub fn new(config: Config) -> Outcome<Self> {
-        let committee = create_committee(&config);
+        let membership = create_membership(&config);
         let mut simulation = Self {
             rng: SimulationRng::seed_from_u64(config.seed),
             queue: EventQueue::new(),
             groups: Vec::new(),
             hosts: Vec::new(),
             network: Network::new(&config),
-            ledger: Ledger::new(&committee, config.seed),
+            ledger: Ledger::new(&membership, config.seed),
             adversary: Adversary::default(),
-            checker: Checker::new(&config, &committee),
+            checker: Checker::new(&config, &membership),
             report: Report::default(),
             is_healed: false,
             trace_hasher: DefaultHasher::new(),
-            committee: committee.clone(),
+            membership: membership.clone(),
             config,
         };
-        let twins =
-            committee.members().filter(|&member| simulation.has_behavior(member, Behavior::Twins));
-        for member in committee.members().chain(twins.collect::<Vec<_>>()) {
+        let twins = membership
+            .registry
+            .accounts()
+            .filter(|&member| simulation.has_behavior(member, Behavior::Twins));
+        for member in membership.registry.accounts().chain(twins.collect::<Vec<_>>()) {
             simulation.add_group(member)?;
         }
         simulation.create_shaped_links();
@@ -135,7 +137,7 @@ impl Simulation {
         Ok(simulation)
     }
 
-    fn add_group(&mut self, member: MemberId) -> Outcome {
+    fn add_group(&mut self, member: AccountId) -> Outcome {
         let (group, first_host) = (self.groups.len(), self.hosts.len());
         let node_count = self.config.members[member.index()].node_count;
         self.hosts.extend((0..node_count).map(|replica| Host::new(group, member, replica)));
@@ -189,11 +191,11 @@ impl Simulation {
         (self.queue.now_ms(), value).hash(&mut self.trace_hasher);
     }
 
-    pub fn choose_member(&mut self) -> MemberId {
-        MemberId(self.rng.random_range(0..self.committee.member_count() as u16))
+    pub fn choose_member(&mut self) -> AccountId {
+        AccountId(self.rng.random_range(0..self.membership.registry.account_count() as u32))
     }
 
-    pub fn iter_honest_members(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.committee.members().filter(|&member| self.checker.is_honest(member))
+    pub fn iter_honest_members(&self) -> impl Iterator<Item = AccountId> + '_ {
+        self.membership.registry.accounts().filter(|&member| self.checker.is_honest(member))
     }
 }

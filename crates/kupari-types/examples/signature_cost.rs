@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kupari_types::crypto::Signer;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, Digest, MemberId};
+use kupari_types::{AccountId, Batch, Cut, Digest};
 
 const REPEAT_COUNT: usize = 200;
 
@@ -21,21 +21,25 @@ fn print_fastest_time(name: &str, operation: impl Fn() -> bool) {
 
 fn main() {
     let network = TestNetwork::new(300, 0);
-    let (committee, cut) = (&network.committee, Cut::new(&network.committee));
-    let batches: Vec<Batch> =
-        committee.members().map(|payer| network.create_batch(&cut, payer, &[])).collect();
+    let (membership, cut) = (&network.membership, Cut::new(&network.membership));
+    let batches: Vec<Batch> = membership
+        .registry
+        .accounts()
+        .map(|payer| network.create_batch(&cut, payer, &[]))
+        .collect();
     for count in [1, 10, 100, 170, 300] {
         print_fastest_time(&format!("verify {count} payer signatures"), || {
-            Batch::verify_signatures(committee, &batches[..count])
+            Batch::verify_signatures(membership, &batches[..count])
         });
     }
     print_fastest_time("endorse", || network.keys[0].endorse(&Digest::default()).0[0] > 0);
-    let signers: Vec<MemberId> = committee.members().filter(|member| member.0 % 3 > 0).collect();
+    let signers: Vec<AccountId> =
+        membership.registry.accounts().filter(|member| member.0 % 3 > 0).collect();
     let head = network.certify(&batches[0], &signers);
     let certificate = &head.certified.certificate;
-    print_fastest_time("verify a certificate", || certificate.verify(committee).is_ok());
+    print_fastest_time("verify a certificate", || certificate.verify(membership).is_ok());
     let shares = vec![certificate.aggregate; signers.len()];
     print_fastest_time("add a quorum's shares", || {
-        committee.verifier().aggregate_endorsements(&shares).is_some()
+        membership.registry.verifier().aggregate_endorsements(&shares).is_some()
     });
 }

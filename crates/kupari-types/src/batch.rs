@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
 use crate::{
-    Committee, Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_SKIPPED_SEQUENCES, PaymentList,
+    Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_SKIPPED_SEQUENCES, Membership, PaymentList,
     SignedHeader,
 };
 
@@ -75,16 +75,16 @@ impl Batch {
 
     /// Returns whether each of `batches` passes [`SignedHeader::verify`], in one batch verification.
     pub fn verify_signatures<'a>(
-        committee: &Committee,
+        membership: &Membership,
         batches: impl IntoIterator<Item = &'a Self>,
     ) -> bool {
         let create_item = |batch: &Self| {
-            let message = Header::get_signed_message(committee, &batch.digest);
-            let is_allowed = committee.genesis().allows_header_format(batch.header());
+            let message = Header::get_signed_message(membership, &batch.digest);
+            let is_allowed = membership.config.genesis().allows_header_format(batch.header());
             is_allowed.then_some((batch.header().payer, message, batch.signed.signature))
         };
         let items: Option<Vec<_>> = batches.into_iter().map(create_item).collect();
-        items.is_some_and(|items| committee.verifier().verify_signatures(&items))
+        items.is_some_and(|items| membership.registry.verifier().verify_signatures(&items))
     }
 
     /// Checks that the payments are the ones that the header commits to.

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::SignedHeader;
 use crate::crypto::{Endorsement, Signature, Signer};
-use crate::{Batch, Committee, Digest, Domain, Header, MemberSet, MerkleProof, MerkleTree};
+use crate::{Batch, Digest, Domain, Header, MemberSet, Membership, MerkleProof, MerkleTree};
 
 /// Identifies the committee in every endorsement. Reserved for membership changes.
 const COMMITTEE_ID: u64 = 0;
@@ -81,8 +81,8 @@ impl Certificate {
         Self { ledger_signature: Some(signature), ..empty }
     }
 
-    fn get_ledger_message(committee: &Committee, root: &Digest) -> Digest {
-        Digest::compute(Domain::LedgerCertificate, &(committee.network_id(), root))
+    fn get_ledger_message(membership: &Membership, root: &Digest) -> Digest {
+        Digest::compute(Domain::LedgerCertificate, &(membership.config.network_id(), root))
     }
 
     /// Writes every field but the root.
@@ -104,32 +104,32 @@ impl Certificate {
     }
 
     /// Returns the message that a member signs to endorse the bundle with this `root`.
-    pub fn get_endorsed_message(committee: &Committee, root: &Digest) -> Digest {
-        Digest::compute(Domain::Endorsement, &(committee.network_id(), COMMITTEE_ID, root))
+    pub fn get_endorsed_message(membership: &Membership, root: &Digest) -> Digest {
+        Digest::compute(Domain::Endorsement, &(membership.config.network_id(), COMMITTEE_ID, root))
     }
 
     /// Checks the signer count and the aggregate, which costs one pairing check.
-    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        Self::verify_all(&[self], committee)
+    pub fn verify(&self, membership: &Membership) -> Result<(), CertificateError> {
+        Self::verify_all(&[self], membership)
     }
 
-    fn verify_all(certificates: &[&Self], committee: &Committee) -> Result<(), CertificateError> {
+    fn verify_all(certificates: &[&Self], membership: &Membership) -> Result<(), CertificateError> {
         let mut items = Vec::with_capacity(certificates.len());
         for Self { root, signers, aggregate, ledger_signature } in certificates {
             if let Some(signature) = ledger_signature {
-                let message = Self::get_ledger_message(committee, root);
-                if !committee.genesis().ledger_key.verify(&message, signature) {
+                let message = Self::get_ledger_message(membership, root);
+                if !membership.config.genesis().ledger_key.verify(&message, signature) {
                     return Err(CertificateError::InvalidLedgerSignature);
                 }
                 continue;
             }
-            let (signer_count, quorum_size) = (signers.len(), committee.quorum_size());
+            let (signer_count, quorum_size) = (signers.len(), membership.committee.quorum_size());
             if signer_count < quorum_size {
                 return Err(CertificateError::NoQuorum { signer_count, quorum_size });
             }
-            items.push((signers, Self::get_endorsed_message(committee, root), *aggregate));
+            items.push((signers, Self::get_endorsed_message(membership, root), *aggregate));
         }
-        let is_valid = committee.verifier().verify_aggregates(&items);
+        let is_valid = membership.registry.verifier().verify_aggregates(&items);
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
     }
 }
@@ -189,9 +189,9 @@ impl Head {
 
     /// Returns the head for the `header` of a seal. Its certificate also covers `header.previous`,
     /// which may have no other.
-    pub fn sign_seal(committee: &Committee, ledger_signer: &dyn Signer, header: Header) -> Self {
+    pub fn sign_seal(membership: &Membership, ledger_signer: &dyn Signer, header: Header) -> Self {
         let tree = build_seal_tree(&header);
-        let message = Certificate::get_ledger_message(committee, &tree.root());
+        let message = Certificate::get_ledger_message(membership, &tree.root());
         let certificate =
             Arc::new(Certificate::from_ledger_signature(tree.root(), ledger_signer.sign(&message)));
         let certified = CertifiedHeader { header, certificate, proof: tree.create_proof(0) };
@@ -233,7 +233,7 @@ fn build_seal_tree(seal: &Header) -> MerkleTree {
 
 /// Verifies certificates, and remembers the valid ones: many headers share each certificate.
 pub struct CertificateVerifier {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     /// Digests of whole certificates, not of roots: a forged certificate for a certified root
     /// must not pass, because its holder would store it and could not settle with it.
     verified: HashSet<Digest>,
@@ -243,8 +243,8 @@ pub struct CertificateVerifier {
 
 impl CertificateVerifier {
     /// Creates a verifier that remembers at most `capacity` certificates.
-    pub fn new(committee: Arc<Committee>, capacity: usize) -> Self {
-        Self { committee, verified: HashSet::new(), capacity, pairing_count: 0 }
+    pub fn new(membership: Arc<Membership>, capacity: usize) -> Self {
+        Self { membership, verified: HashSet::new(), capacity, pairing_count: 0 }
     }
 
     /// Returns the number of unknown certificates that it has checked.
@@ -275,7 +275,7 @@ impl CertificateVerifier {
         let verified = certificates
             .map(|certificate| Digest::compute(Domain::Certificate, certificate))
             .collect();
-        Ok(Self { verified, ..Self::new(self.committee.clone(), self.capacity) })
+        Ok(Self { verified, ..Self::new(self.membership.clone(), self.capacity) })
     }
 
     /// Checks the unknown ones among `certificates` as one batch.
@@ -289,7 +289,7 @@ impl CertificateVerifier {
             .filter(|(digest, _)| !self.verified.contains(digest))
             .collect();
         self.pairing_count += unknown.len() as u64;
-        Certificate::verify_all(&Vec::from_iter(unknown.values().copied()), &self.committee)?;
+        Certificate::verify_all(&Vec::from_iter(unknown.values().copied()), &self.membership)?;
         if self.verified.len() + unknown.len() > self.capacity {
             self.verified.clear();
         }
@@ -305,7 +305,7 @@ impl CertificateVerifier {
 
     /// Checks the header's format and its inclusion in the bundle, and returns its digest.
     fn check_header(&self, certified: &CertifiedHeader) -> Result<Digest, CertificateError> {
-        if !self.committee.genesis().allows_header_format(&certified.header) {
+        if !self.membership.config.genesis().allows_header_format(&certified.header) {
             return Err(CertificateError::LegacyHeaderFormat);
         }
         certified.check_inclusion()
@@ -323,7 +323,7 @@ impl CertificateVerifier {
         let (mut items, mut certificates) = (Vec::new(), Vec::new());
         for (certified, signature) in headers {
             let message =
-                Header::get_signed_message(&self.committee, &self.check_header(certified)?);
+                Header::get_signed_message(&self.membership, &self.check_header(certified)?);
             match certified.certificate.ledger_signature {
                 None if !certified.header.is_seal() => {
                     items.push((certified.header.payer, message, signature));
@@ -334,7 +334,7 @@ impl CertificateVerifier {
             certificates.push(certified.certificate.as_ref());
         }
         self.verify_certificates(certificates)?;
-        let is_signed = self.committee.verifier().verify_signatures(&items);
+        let is_signed = self.membership.registry.verifier().verify_signatures(&items);
         is_signed.then_some(()).ok_or(CertificateError::InvalidPayerSignature)
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::header::get_first_index;
 use crate::{
-    Batch, BatchError, Digest, Generation, Header, HeaderBody, MAX_BATCH_PAYMENTS, MemberId,
+    AccountId, Batch, BatchError, Digest, Generation, Header, HeaderBody, MAX_BATCH_PAYMENTS,
     PaymentList, RemittanceLayout, Totals,
 };
 
@@ -21,7 +21,7 @@ const SEAL_SEQUENCE_COUNT: u32 = (MAX_LOCKED_HEADERS as u32 + 1) * MAX_SKIPPED_S
 /// The last header of a chain, certified or not, with the totals after it.
 #[derive(Clone, Debug)]
 pub struct ChainTip<'a> {
-    pub(crate) payer: MemberId,
+    pub(crate) payer: AccountId,
     /// `None` for an empty chain.
     pub(crate) header: Option<&'a Header>,
     pub(crate) digest: &'a Digest,

@@ -6,7 +6,7 @@ use crate::RemittanceLayout::{Indexed, Sorted};
 use crate::crypto::Signature;
 use crate::payment::PackedPayments;
 use crate::{
-    Batch, ChainTip, Cut, Digest, Header, HeaderBody, MemberId, PaymentList, SignedHeader,
+    AccountId, Batch, ChainTip, Cut, Digest, Header, HeaderBody, PaymentList, SignedHeader,
 };
 
 /// Encodes a valid batch in 142 bytes plus its packed payments, instead of 256.
@@ -15,7 +15,7 @@ use crate::{
 /// hashing at 300 members.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactBatch {
-    payer: MemberId,
+    payer: AccountId,
     signature: Signature,
     totals_digest: Digest,
     body: CompactBody,
@@ -83,7 +83,7 @@ impl CompactBatch {
     }
 
     /// Returns the payer, which need not be a member if a peer sent the batch.
-    pub fn payer(&self) -> MemberId {
+    pub fn payer(&self) -> AccountId {
         self.payer
     }
 
@@ -143,12 +143,12 @@ mod tests {
     #[test]
     fn expansion_restores_skips_and_payments() {
         let network = TestNetwork::new(4, 0);
-        let mut cut = Cut::new(&network.committee);
+        let mut cut = Cut::new(&network.membership);
         for count in [0, 1, 32, 33, 100, 0] {
             let payments: Vec<_> =
-                (0..count).map(|index| (MemberId(index % 3), 1 << (index % 50))).collect();
+                (0..count).map(|index| (AccountId(index % 3), 1 << (index % 50))).collect();
             let previous_cut = cut.clone();
-            let batch = network.pay(&mut cut, MemberId(3), &payments);
+            let batch = network.pay(&mut cut, AccountId(3), &payments);
             assert_eq!(CompactBatch::new(&batch).expand(&previous_cut), batch);
         }
     }

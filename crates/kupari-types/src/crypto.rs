@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 
 pub(crate) use self::public_keys::PublicKeys;
-use crate::{Digest, Domain, GenesisError, MemberId, MemberRecord, MemberSet};
+use crate::{AccountId, Digest, Domain, GenesisError, MemberRecord, MemberSet};
 
 const ENDORSEMENT_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -75,7 +75,7 @@ pub trait Signer: Send + Sync {
 /// Checks the signatures of all members. An unknown member's signature is invalid.
 pub trait Verifier: Send + Sync {
     /// Returns whether every `(signer, message, signature)` is valid.
-    fn verify_signatures(&self, items: &[(MemberId, Digest, Signature)]) -> bool;
+    fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool;
     /// Returns whether `aggregate` is the sum of the endorsements of `message` by `signers`.
     fn verify_aggregate(
         &self,

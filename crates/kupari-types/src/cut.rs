@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, BatchError, CertificateError, CertificateVerifier, ChainTip, Committee, Digest, Head,
-    Header, MemberId, PaymentList, Totals,
+    AccountId, Batch, BatchError, CertificateError, CertificateVerifier, ChainTip, Digest, Head,
+    Header, Membership, PaymentList, Totals,
 };
 
 /// One payer's part of a cut.
@@ -24,32 +24,32 @@ pub struct CutEntry {
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum CutError {
     #[error("payer {0} is not a member")]
-    UnknownPayer(MemberId),
+    UnknownPayer(AccountId),
     #[error("totals of payer {0} do not match its head")]
-    InvalidTotals(MemberId),
+    InvalidTotals(AccountId),
     #[error("head of payer {0} was executed by a seal, which replaces it")]
-    SealedHead(MemberId),
+    SealedHead(AccountId),
     #[error("head of payer {0}: {1}")]
-    InvalidHead(MemberId, CertificateError),
+    InvalidHead(AccountId, CertificateError),
 }
 
 impl CutEntry {
     /// Returns the payer.
-    pub fn payer(&self) -> MemberId {
+    pub fn payer(&self) -> AccountId {
         self.head.header().payer
     }
 
     /// Checks the head, and the totals against it.
     pub fn verify(
         &self,
-        committee: &Committee,
+        membership: &Membership,
         verifier: &mut CertificateVerifier,
     ) -> Result<(), CutError> {
         let header = self.head.header();
-        if !committee.contains(header.payer) {
+        if !membership.registry.contains(header.payer) {
             return Err(CutError::UnknownPayer(header.payer));
         }
-        if self.totals.iter().count() != committee.member_count() + 1
+        if self.totals.iter().count() != membership.registry.account_count() + 1
             || self.totals.compute_digest() != header.totals_digest
             || self.totals.compute_outflow() != header.outflow
         {
@@ -75,7 +75,7 @@ struct Chain {
 /// member's outflow equals its outflow in one of the two, and its inflow is at least its inflow in
 /// that one. Hence the merge of two solvent cuts is solvent, and the order of merges is irrelevant.
 ///
-/// Methods that take a [`MemberId`] panic if it is out of range.
+/// Methods that take a [`AccountId`] panic if it is out of range.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     chains: Vec<Chain>,
@@ -85,61 +85,61 @@ pub struct Cut {
 
 impl Cut {
     /// Returns the cut in which every chain is empty.
-    pub fn new(committee: &Committee) -> Self {
-        let totals = Arc::new(Totals::new(committee));
-        let chain = Chain { head: None, head_digest: *committee.network_id(), totals };
-        let member_count = committee.member_count();
+    pub fn new(membership: &Membership) -> Self {
+        let totals = Arc::new(Totals::new(membership));
+        let chain = Chain { head: None, head_digest: *membership.config.network_id(), totals };
+        let member_count = membership.registry.account_count();
         Self { chains: vec![chain; member_count], inflows: vec![0; member_count + 1] }
     }
 
     /// Returns the head of `payer`, unless its chain is empty.
-    pub fn get_head(&self, payer: MemberId) -> Option<&Arc<Head>> {
+    pub fn get_head(&self, payer: AccountId) -> Option<&Arc<Head>> {
         self.chains[payer.index()].head.as_ref()
     }
 
     /// Returns the digest of the head of `payer`, or the network id for an empty chain.
-    pub fn get_head_digest(&self, payer: MemberId) -> &Digest {
+    pub fn get_head_digest(&self, payer: AccountId) -> &Digest {
         &self.chains[payer.index()].head_digest
     }
 
     /// Returns the head of `payer` with its totals, unless its chain is empty.
-    pub fn get_entry(&self, payer: MemberId) -> Option<CutEntry> {
+    pub fn get_entry(&self, payer: AccountId) -> Option<CutEntry> {
         let chain = &self.chains[payer.index()];
         Some(CutEntry { head: chain.head.clone()?, totals: chain.totals.clone() })
     }
 
     /// Returns the index of the head of `payer`, or 0 for an empty chain.
-    pub fn get_index(&self, payer: MemberId) -> u64 {
+    pub fn get_index(&self, payer: AccountId) -> u64 {
         self.get_head(payer).map_or(0, |head| head.header().index)
     }
 
     /// Returns the first sequence number of `payer` that is not in this cut.
-    pub fn get_next_sequence(&self, payer: MemberId) -> u64 {
+    pub fn get_next_sequence(&self, payer: AccountId) -> u64 {
         self.get_head(payer).map_or(1, |head| head.header().next_sequence())
     }
 
     /// Returns the totals of `payer`.
-    pub fn get_totals(&self, payer: MemberId) -> &Totals {
+    pub fn get_totals(&self, payer: AccountId) -> &Totals {
         &self.chains[payer.index()].totals
     }
 
     /// Returns the sum of all payments and withdrawals by `member`.
-    pub fn get_outflow(&self, member: MemberId) -> u128 {
+    pub fn get_outflow(&self, member: AccountId) -> u128 {
         self.get_head(member).map_or(0, |head| head.header().outflow)
     }
 
     /// Returns the sum of all payments to `member`.
-    pub fn get_inflow(&self, member: MemberId) -> u128 {
+    pub fn get_inflow(&self, member: AccountId) -> u128 {
         self.inflows[member.index()]
     }
 
     /// Returns the height of the block that the head of `payer` names, or 0.
-    pub fn get_block_height(&self, payer: MemberId) -> u64 {
+    pub fn get_block_height(&self, payer: AccountId) -> u64 {
         self.get_head(payer).map_or(0, |head| head.header().block_height)
     }
 
     /// Returns the certified end of the chain of `payer`.
-    pub fn get_tip(&self, payer: MemberId) -> ChainTip<'_> {
+    pub fn get_tip(&self, payer: AccountId) -> ChainTip<'_> {
         let Chain { head, head_digest, totals } = &self.chains[payer.index()];
         let header = head.as_deref().map(Head::header);
         ChainTip { payer, header, digest: head_digest, totals: Cow::Borrowed(totals) }
@@ -148,7 +148,7 @@ impl Cut {
     /// Returns the next header of `payer`, or `None` if a payee is unknown or a total overflows.
     pub fn create_payment_header(
         &self,
-        payer: MemberId,
+        payer: AccountId,
         payments: &PaymentList,
         remittance_root: Digest,
     ) -> Option<Header> {
@@ -158,7 +158,7 @@ impl Cut {
     /// Returns the next header of `payer` as a skip that uses up `sequence_count` numbers.
     pub fn create_skip_header(
         &self,
-        payer: MemberId,
+        payer: AccountId,
         sequence_count: u32,
         nonce: [u8; 16],
     ) -> Header {

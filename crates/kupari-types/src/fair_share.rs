@@ -1,6 +1,6 @@
 //! Accounting of what each member costs a node, so that no member can displace another's work.
 
-use crate::{MemberId, RateLimit};
+use crate::{AccountId, RateLimit};
 
 /// The time in which a member's [`Usage`] halves.
 const USAGE_HALF_LIFE_MS: u64 = 60_000;
@@ -41,23 +41,23 @@ impl FairShare {
     }
 
     /// Returns the time from which `member` may start work that costs at least `units`.
-    pub fn get_ready_ms(&self, member: MemberId, units: u64) -> u64 {
+    pub fn get_ready_ms(&self, member: AccountId, units: u64) -> u64 {
         self.get_reserved_ready_ms(member, units).min(self.spare.get_ready_ms())
     }
 
     /// Returns whether `member` has used up its own allowance.
-    pub fn is_in_debt(&self, now_ms: u64, member: MemberId) -> bool {
+    pub fn is_in_debt(&self, now_ms: u64, member: AccountId) -> bool {
         self.get_reserved_ready_ms(member, 0) > now_ms
     }
 
     /// Charges for work whose cost was not known before it started. If the spare allowance pays,
     /// returns when it has paid off this work and all earlier work. Otherwise returns `now_ms`.
-    pub fn charge_units(&mut self, now_ms: u64, member: MemberId, units: u64) -> u64 {
+    pub fn charge_units(&mut self, now_ms: u64, member: AccountId, units: u64) -> u64 {
         self.charge_allowance(now_ms, member, 0, units)
     }
 
     /// Charges `units` if `member` may start work of that cost. Returns whether it may.
-    pub fn try_acquire(&mut self, now_ms: u64, member: MemberId, units: u64) -> bool {
+    pub fn try_acquire(&mut self, now_ms: u64, member: AccountId, units: u64) -> bool {
         let is_ready = self.get_ready_ms(member, units) <= now_ms;
         if is_ready {
             self.charge_allowance(now_ms, member, units, units);
@@ -68,7 +68,7 @@ impl FairShare {
     fn charge_allowance(
         &mut self,
         now_ms: u64,
-        member: MemberId,
+        member: AccountId,
         known_units: u64,
         units: u64,
     ) -> u64 {
@@ -81,7 +81,7 @@ impl FairShare {
     }
 
     /// Work above the burst is left to the spare allowance, or all members could start it at once.
-    fn get_reserved_ready_ms(&self, member: MemberId, units: u64) -> u64 {
+    fn get_reserved_ready_ms(&self, member: AccountId, units: u64) -> u64 {
         if units > self.reserved_burst {
             u64::MAX
         } else {
@@ -104,13 +104,13 @@ impl Usage {
     }
 
     /// Returns the units of `member`.
-    pub fn get_units(&self, now_ms: u64, member: MemberId) -> u64 {
+    pub fn get_units(&self, now_ms: u64, member: AccountId) -> u64 {
         let (units, period) = self.accounts[member.index()];
         units >> (now_ms / USAGE_HALF_LIFE_MS - period).min(u64::from(u64::BITS) - 1)
     }
 
     /// Adds `units` to the account of `member`, or refunds them if they are negative.
-    pub fn add_units(&mut self, now_ms: u64, member: MemberId, units: i64) {
+    pub fn add_units(&mut self, now_ms: u64, member: AccountId, units: i64) {
         let units = self.get_units(now_ms, member).saturating_add_signed(units);
         self.accounts[member.index()] = (units, now_ms / USAGE_HALF_LIFE_MS);
     }
@@ -124,15 +124,15 @@ mod tests {
         ShareLimits { reserved_per_second: 30_000, reserved_burst: 200, spare_per_second: 10_000 };
 
     /// Returns the units per second that `flooder_count` members get in pieces of `units`.
-    fn measure_flood_rate(flooder_count: u16, units: u64) -> u64 {
+    fn measure_flood_rate(flooder_count: u32, units: u64) -> u64 {
         let (mut share, mut flood_units) = (FairShare::new(LIMITS, 300), 0);
         for now_ms in (0..100_000).step_by(100) {
-            for flooder in (0..flooder_count).map(MemberId) {
+            for flooder in (0..flooder_count).map(AccountId) {
                 while share.try_acquire(now_ms, flooder, units) {
                     flood_units += units;
                 }
             }
-            assert!(share.try_acquire(now_ms, MemberId(299), 10), "refused at {now_ms} ms");
+            assert!(share.try_acquire(now_ms, AccountId(299), 10), "refused at {now_ms} ms");
         }
         flood_units / 100
     }
@@ -151,7 +151,7 @@ mod tests {
 
     #[test]
     fn usage_halves_and_is_never_negative() {
-        let (mut usage, member) = (Usage::new(1), MemberId(0));
+        let (mut usage, member) = (Usage::new(1), AccountId(0));
         usage.add_units(0, member, -5);
         usage.add_units(0, member, 8);
         let units = [0, 1, 2, 100].map(|count| usage.get_units(count * USAGE_HALF_LIFE_MS, member));

@@ -15,7 +15,7 @@ pub use details::{
     Detail, FailedIds, FailureReason, MAX_FAILED_IDS, RowDetails, Salt, SumNode, SumTree,
     build_details_tree,
 };
-pub use header::{AccountId, Body, Header};
+pub use header::{Body, Header};
 pub use payment_proof::{PaymentProof, ProofError, RowProof};
 pub use rows::{MAX_PAYMENTS, MAX_ROWS, Row, RowLeaf, build_rows_tree};
 pub use tip::{ChainError, Content, Limits, MAX_SKIPPED_SEQUENCES, SEAL_SEQUENCE_COUNT, Tip};

@@ -41,7 +41,7 @@ pub struct Genesis {
     pub min_bond_minor: Option<u64>,
     /// Ledger timing.
     pub parameters: Parameters,
-    /// The members. A member's index in this list is its [`MemberId`](crate::MemberId).
+    /// The members. A member's index in this list is its [`AccountId`](crate::AccountId).
     pub members: Vec<MemberRecord>,
 }
 

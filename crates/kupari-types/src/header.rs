@@ -5,7 +5,7 @@ mod format;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Signature, Signer};
-use crate::{Committee, Digest, Domain, MemberId, RemittanceLayout};
+use crate::{AccountId, Digest, Domain, Membership, RemittanceLayout};
 
 /// The bits of an index that count headers within a generation. The others are the generation, so
 /// comparing indexes orders headers by generation first.
@@ -31,7 +31,7 @@ pub(crate) fn get_first_index(generation: Generation) -> u64 {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     /// The owner of the chain.
-    pub payer: MemberId,
+    pub payer: AccountId,
     /// The [generation](get_generation), and below it the position in that generation, from 1.
     pub index: u64,
     /// The sequence number of the first payment, from 1.
@@ -97,13 +97,13 @@ impl Header {
     }
 
     /// Returns the message that the payer signs for the header with this `digest`.
-    pub fn get_signed_message(committee: &Committee, digest: &Digest) -> Digest {
-        Digest::compute(Domain::HeaderSignature, &(committee.network_id(), digest))
+    pub fn get_signed_message(membership: &Membership, digest: &Digest) -> Digest {
+        Digest::compute(Domain::HeaderSignature, &(membership.config.network_id(), digest))
     }
 
     /// Signs this header. The caller must have made it durable first.
-    pub fn sign(self, committee: &Committee, signer: &dyn Signer) -> SignedHeader {
-        let signature = signer.sign(&Self::get_signed_message(committee, &self.compute_digest()));
+    pub fn sign(self, membership: &Membership, signer: &dyn Signer) -> SignedHeader {
+        let signature = signer.sign(&Self::get_signed_message(membership, &self.compute_digest()));
         SignedHeader { header: self, signature }
     }
 
@@ -162,10 +162,10 @@ impl Header {
 
 impl SignedHeader {
     /// Returns whether the signature is the payer's, and the network allows the header's format.
-    pub fn verify(&self, committee: &Committee) -> bool {
-        let message = Header::get_signed_message(committee, &self.header.compute_digest());
-        committee.genesis().allows_header_format(&self.header)
-            && committee.verifier().verify_signatures(&[(
+    pub fn verify(&self, membership: &Membership) -> bool {
+        let message = Header::get_signed_message(membership, &self.header.compute_digest());
+        membership.config.genesis().allows_header_format(&self.header)
+            && membership.registry.verifier().verify_signatures(&[(
                 self.header.payer,
                 message,
                 self.signature,

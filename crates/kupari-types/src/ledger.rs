@@ -31,7 +31,7 @@ pub use self::update::{
 };
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, WriterRecord};
-use crate::{Batch, CutEntry, Digest, Generation, Header, MemberId, MemberSet, SignedHeader};
+use crate::{AccountId, Batch, CutEntry, Digest, Generation, Header, MemberSet, SignedHeader};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
@@ -140,7 +140,7 @@ pub struct WalletTransfer {
     /// The block that executed it, or 0 if that was under format version 1.
     pub height: u64,
     /// The owner of the wallet.
-    pub member: MemberId,
+    pub member: AccountId,
     /// The kind.
     pub kind: TransferKind,
     /// The id in the transaction.
@@ -196,12 +196,12 @@ pub enum Transaction {
         /// The new value.
         node_set: v1::NodeSet,
     },
-    /// Adds to a wallet. Its sender is [`MemberId::ISSUER`], which sends nothing else.
+    /// Adds to a wallet. Its sender is [`AccountId::ISSUER`], which sends nothing else.
     Credit {
         /// Makes a repeat harmless.
         id: Digest,
         /// The owner of the wallet.
-        member: MemberId,
+        member: AccountId,
         /// Minor units.
         amount: u64,
     },
@@ -220,7 +220,7 @@ pub enum Transaction {
     /// Gives a seal that is under way what a member holds of that chain.
     SubmitLocks {
         /// The owner of the chain.
-        payer: MemberId,
+        payer: AccountId,
         /// Its head, if that is ahead of the accepted cut and needs no other payer's.
         head: Option<CutEntry>,
         /// The chain of locked batches above the member's head.
@@ -228,11 +228,11 @@ pub enum Transaction {
     },
     /// States, for each payer in order, that the sender endorses no header below this generation
     /// any more, and that the ledger has its head and its locks.
-    ReportSeals(Vec<(MemberId, Generation)>),
+    ReportSeals(Vec<(AccountId, Generation)>),
     /// A `Deposit` or `Credit` whose id has several spellings. Earlier releases did not normalize ids.
     AliasedTransfer {
         /// The `member` of a credit, or `None` for a deposit.
-        credited_member: Option<MemberId>,
+        credited_member: Option<AccountId>,
         /// Any of these makes the transaction a repeat. A new transfer is stored under the first.
         ids: [Digest; 3],
         /// Minor units.

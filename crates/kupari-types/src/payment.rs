@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(crate) use self::packed::PackedPayments;
 use crate::encoding::create_decode_error;
-use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
+use crate::{AccountId, Digest, Domain, MerkleProof, MerkleTree};
 
 /// The largest number of payments in one batch.
 pub const MAX_BATCH_PAYMENTS: usize = 32_768;
@@ -23,7 +23,7 @@ const MIN_COUNTING_SORT_PAYMENTS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Payment {
     /// The receiving member, or the ledger for a withdrawal.
-    pub payee: MemberId,
+    pub payee: AccountId,
     /// The index of the payment in its batch.
     pub offset: u16,
     /// Minor units, greater than 0.
@@ -126,7 +126,7 @@ impl RowDecoder {
         };
         Payment {
             offset: (row as u64 & self.offset_mask) as u16,
-            payee: MemberId((row as u64 >> (self.offset_bits % 64) & self.payee_mask) as u16),
+            payee: AccountId((row as u64 >> (self.offset_bits % 64) & self.payee_mask) as u32),
             amount: (row >> (self.key_bits % 64)) as u64 & self.amount_mask,
         }
     }
@@ -134,7 +134,7 @@ impl RowDecoder {
 
 impl PaymentList {
     /// Encodes `(payee, amount)` pairs, given in sequence order.
-    pub fn new(payments: impl IntoIterator<Item = (MemberId, u64)>) -> Self {
+    pub fn new(payments: impl IntoIterator<Item = (AccountId, u64)>) -> Self {
         let payments = payments.into_iter().zip(0..);
         let payments = payments.map(|((payee, amount), offset)| Payment { payee, offset, amount });
         Self::from_sequence_order(payments.collect())
@@ -189,11 +189,11 @@ impl PaymentList {
     }
 
     /// Iterates over the payments to `payee` in a list that is known to be sorted.
-    pub fn iter_payee(&self, payee: MemberId) -> impl Iterator<Item = Payment> + '_ {
+    pub fn iter_payee(&self, payee: AccountId) -> impl Iterator<Item = Payment> + '_ {
         self.find_payee(payee).map(|index| self.get(index))
     }
 
-    fn find_payee(&self, payee: MemberId) -> Range<usize> {
+    fn find_payee(&self, payee: AccountId) -> Range<usize> {
         let (mut start, mut end) = (0, usize::from(self.count));
         while start < end {
             let middle = start.midpoint(end);
@@ -217,7 +217,7 @@ impl PaymentList {
         let mut is_offset_used = vec![false; count];
         let mut previous = None;
         for payment in self.iter() {
-            let key = Some(u32::from(payment.payee.0) << 16 | u32::from(payment.offset));
+            let key = Some(payment.payee.0 << 16 | u32::from(payment.offset));
             match is_offset_used.get_mut(usize::from(payment.offset)) {
                 Some(is_used @ false) if payment.amount > 0 && previous < key => *is_used = true,
                 _ => return false,
@@ -255,7 +255,7 @@ impl PaymentList {
     }
 
     /// Returns the chunks that contain a payment to `payee`, from a list that is known to be sorted.
-    pub fn select_chunks(&self, payee: MemberId) -> Vec<PaymentChunk> {
+    pub fn select_chunks(&self, payee: AccountId) -> Vec<PaymentChunk> {
         let indexes = self.find_payee(payee);
         if indexes.is_empty() {
             return Vec::new();
@@ -316,13 +316,13 @@ mod tests {
     #[test]
     fn rows_round_trip_at_every_width() {
         for (amount_bits, key_bits) in (1..=64).flat_map(|a| (0..=16).map(move |k| (a, k))) {
-            let key = ((1u32 << key_bits) - 1) as u16;
+            let key = (1u32 << key_bits) - 1;
             let widest = Payment {
-                payee: MemberId(key),
-                offset: key,
+                payee: AccountId(key),
+                offset: key as u16,
                 amount: u64::MAX >> (64 - amount_bits),
             };
-            let narrowest = Payment { payee: MemberId(0), offset: 0, amount: 1 };
+            let narrowest = Payment { payee: AccountId(0), offset: 0, amount: 1 };
             let rows = [widest, narrowest].repeat(9);
             let list: PaymentList = decode(&encode(&PaymentList::from_rows(&rows))).unwrap();
             assert_eq!(list.iter().collect::<Vec<_>>(), rows);
@@ -331,7 +331,7 @@ mod tests {
 
     #[test]
     fn list_with_a_wide_layout_or_set_padding_is_incomplete() {
-        let list = PaymentList::new([(MemberId(1), 5), (MemberId(0), 1)]);
+        let list = PaymentList::new([(AccountId(1), 5), (AccountId(0), 1)]);
         let wide = PaymentList { layout: Layout { amount_bits: 4, ..list.layout }, ..list.clone() };
         let padded = PaymentList { rows: vec![list.rows[0], list.rows[1] | 0x80], ..list.clone() };
         assert!(list.is_complete(2));
@@ -342,8 +342,8 @@ mod tests {
 
     #[test]
     fn selected_chunks_are_exactly_those_that_pay_the_payee() {
-        let list = PaymentList::new((0..200).map(|index| (MemberId(index * index % 11), 5)));
-        for payee in (0..12).map(MemberId) {
+        let list = PaymentList::new((0..200).map(|index| (AccountId(index * index % 11), 5)));
+        for payee in (0..12).map(AccountId) {
             let expected: Vec<_> = list.iter().filter(|payment| payment.payee == payee).collect();
             assert_eq!(list.iter_payee(payee).collect::<Vec<_>>(), expected);
             let mut selected = Vec::new();

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::crypto::Signature;
 use crate::encoding::decode_bounded_list;
 use crate::{
-    CertificateError, CertificateVerifier, CertifiedHeader, Head, HeaderBody, MemberId, Payment,
+    AccountId, CertificateError, CertificateVerifier, CertifiedHeader, Head, HeaderBody, Payment,
     PaymentChunk, PaymentList, Remittance, RemittanceProof,
 };
 
@@ -22,7 +22,7 @@ pub struct Receipt {
     /// The payer's signature of the header, which a fraud proof needs.
     pub signature: Signature,
     /// The payee.
-    pub payee: MemberId,
+    pub payee: AccountId,
     /// The chunks of the batch that contain payments to `payee`, in order.
     #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_CHUNK_COUNT>")]
     pub chunks: Vec<PaymentChunk>,
@@ -62,7 +62,7 @@ pub(crate) fn get_first_chunk_index(chunks: &[PaymentChunk]) -> u16 {
 impl Receipt {
     /// Returns the receipt, without remittances, for `payee`'s part of the batch that `head`
     /// certifies.
-    pub fn new(head: Head, payments: &PaymentList, payee: MemberId) -> Self {
+    pub fn new(head: Head, payments: &PaymentList, payee: AccountId) -> Self {
         let Head { certified, signature } = head;
         Self {
             certified,
@@ -79,7 +79,7 @@ impl Receipt {
     }
 
     /// Returns the payer.
-    pub fn payer(&self) -> MemberId {
+    pub fn payer(&self) -> AccountId {
         self.certified.header.payer
     }
 

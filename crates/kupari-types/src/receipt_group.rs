@@ -14,7 +14,7 @@ use crate::encoding::{DeltaCodec, create_decode_error};
 use crate::merkle::{read_multiproof, write_multiproof};
 use crate::receipt::get_first_chunk_index;
 use crate::{
-    Certificate, CertifiedHeader, Digest, Header, HeaderBody, MemberId, PaymentChunk, PaymentList,
+    AccountId, Certificate, CertifiedHeader, Digest, Header, HeaderBody, PaymentChunk, PaymentList,
     Receipt, RemittanceGroup, RemittanceLayout, RemittanceProof,
 };
 
@@ -37,7 +37,7 @@ struct FixedFields {
     chunk_count: u16,
     has_remittances: bool,
     sequence_count: u16,
-    payer: MemberId,
+    payer: AccountId,
     previous: Digest,
     totals_digest: Digest,
     signature: Signature,
@@ -152,7 +152,7 @@ impl Codec {
 
     fn read_receipt(
         &mut self,
-        payee: MemberId,
+        payee: AccountId,
         reader: &mut impl Read,
     ) -> io::Result<PartialReceipt> {
         let fields: FixedFields = self.fields.read(reader)?;

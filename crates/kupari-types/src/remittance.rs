@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::payment::CHUNK_PAYMENTS;
-use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
+use crate::{AccountId, Digest, Domain, MerkleProof, MerkleTree};
 
 /// The longest payment id.
 pub const MAX_ID_BYTES: usize = 200;
@@ -59,7 +59,7 @@ pub enum RemittanceLayout {
 
 /// All remittances of one batch, grouped by payee.
 pub struct RemittanceSet {
-    groups: Vec<(MemberId, RemittanceGroup)>,
+    groups: Vec<(AccountId, RemittanceGroup)>,
     layout: RemittanceLayout,
     tree: MerkleTree,
 }
@@ -107,7 +107,7 @@ impl RemittanceLayout {
     /// Returns the leaf of `group`, whose payments to `payee` start in the chunk `first_chunk_index`.
     pub fn hash_group(
         self,
-        payee: MemberId,
+        payee: AccountId,
         first_chunk_index: u16,
         group: &RemittanceGroup,
     ) -> Digest {
@@ -120,7 +120,7 @@ impl RemittanceLayout {
     }
 
     /// Returns the index of the leaf of `payee`, which has `rank` lower payees in its batch.
-    fn get_leaf_index(self, payee: MemberId, rank: usize, leaf_count: usize) -> usize {
+    fn get_leaf_index(self, payee: AccountId, rank: usize, leaf_count: usize) -> usize {
         match self {
             Self::Sorted => rank,
             Self::Indexed => payee.index() % leaf_count,
@@ -128,7 +128,7 @@ impl RemittanceLayout {
     }
 
     /// Returns the least leaf count at which the distinct `payees` have distinct leaves.
-    fn find_leaf_count(self, payees: &[MemberId]) -> usize {
+    fn find_leaf_count(self, payees: &[AccountId]) -> usize {
         let has_distinct_leaves = |&leaf_count: &usize| {
             let mut is_used = vec![false; leaf_count];
             payees.iter().enumerate().all(|(rank, &payee)| {
@@ -143,7 +143,7 @@ impl RemittanceSet {
     /// Groups `remittances`, given in sequence order. `salt_seed` must be secret and random.
     pub fn new<'a>(
         salt_seed: &[u8; 16],
-        remittances: impl IntoIterator<Item = (MemberId, &'a Remittance)>,
+        remittances: impl IntoIterator<Item = (AccountId, &'a Remittance)>,
     ) -> Self {
         Self::with_layout(RemittanceLayout::Indexed, salt_seed, remittances)
     }
@@ -152,7 +152,7 @@ impl RemittanceSet {
     pub fn with_layout<'a>(
         layout: RemittanceLayout,
         salt_seed: &[u8; 16],
-        remittances: impl IntoIterator<Item = (MemberId, &'a Remittance)>,
+        remittances: impl IntoIterator<Item = (AccountId, &'a Remittance)>,
     ) -> Self {
         let mut groups = BTreeMap::new();
         for (payee, remittance) in remittances {
@@ -179,7 +179,7 @@ impl RemittanceSet {
     }
 
     /// Returns each payee's proof.
-    pub fn into_proofs(self) -> impl Iterator<Item = (MemberId, RemittanceProof)> {
+    pub fn into_proofs(self) -> impl Iterator<Item = (AccountId, RemittanceProof)> {
         self.groups.into_iter().enumerate().map(move |(rank, (payee, group))| {
             let index = self.layout.get_leaf_index(payee, rank, self.tree.leaf_count());
             (payee, RemittanceProof { group, proof: self.tree.create_proof(index) })
@@ -193,7 +193,7 @@ impl RemittanceProof {
     pub(crate) fn verify(
         &self,
         layout: RemittanceLayout,
-        payee: MemberId,
+        payee: AccountId,
         first_chunk_index: u16,
         payment_count: usize,
         root: &Digest,

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{create_decode_error, read_varint, write_varint};
-use crate::{Committee, Digest, Domain, MAX_MEMBER_COUNT, MemberId, PaymentList};
+use crate::{AccountId, Digest, Domain, MAX_MEMBER_COUNT, Membership, PaymentList};
 
 /// The sum of all of one payer's payments to each member, followed by the sum of its withdrawals.
 ///
@@ -15,25 +15,25 @@ pub struct Totals(Vec<[u8; 8]>);
 
 impl Totals {
     /// Returns the totals of an empty chain.
-    pub fn new(committee: &Committee) -> Self {
-        Self(vec![[0; 8]; committee.member_count() + 1])
+    pub fn new(membership: &Membership) -> Self {
+        Self(vec![[0; 8]; membership.registry.account_count() + 1])
     }
 
     /// Returns the total paid to `payee`, which is 0 for an unknown payee.
-    pub fn get(&self, payee: MemberId) -> u64 {
+    pub fn get(&self, payee: AccountId) -> u64 {
         self.0.get(payee.index()).map_or(0, |&total| u64::from_le_bytes(total))
     }
 
     /// Iterates over every payee and its total, the ledger last.
-    pub fn iter(&self) -> impl Iterator<Item = (MemberId, u64)> + '_ {
-        (0..).map(MemberId).zip(self.0.iter().map(|&total| u64::from_le_bytes(total)))
+    pub fn iter(&self) -> impl Iterator<Item = (AccountId, u64)> + '_ {
+        (0..).map(AccountId).zip(self.0.iter().map(|&total| u64::from_le_bytes(total)))
     }
 
     /// Adds `amount` to the total of `payee`. Returns `None`, and changes nothing, if the payee is
     /// unknown or the total would exceed `u64::MAX`.
     #[must_use]
     #[inline]
-    pub fn add(&mut self, payee: MemberId, amount: u64) -> Option<()> {
+    pub fn add(&mut self, payee: AccountId, amount: u64) -> Option<()> {
         let total = self.0.get_mut(payee.index())?;
         *total = u64::from_le_bytes(*total).checked_add(amount)?.to_le_bytes();
         Some(())

@@ -17,7 +17,7 @@ use kupari_protocol::MemberState;
 use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction};
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use tokio_util::sync::CancellationToken;
 
 /// How long a running node's heartbeats may delay the first submission.
@@ -77,25 +77,26 @@ impl<'a> LedgerSession<'a> {
     pub fn for_member(args: &'a LedgerArgs, setup: &'a Setup) -> Result<Self> {
         let url = args.ledger_url.as_ref().unwrap_or(&setup.config.ledger_url);
         let sender = Sender::Member(setup.member, setup.keys.as_ref());
-        let client = LedgerClient::new(url, setup.committee.clone())?.with_keys(setup.keys.clone());
+        let client =
+            LedgerClient::new(url, setup.membership.clone())?.with_keys(setup.keys.clone());
         let stored_view = ViewStore::new(setup).read_view().map(|(_, signed)| signed);
         Ok(Self { client, url, sender, timeout: args.timeout, stored_view })
     }
 
-    pub fn for_outsider(args: &'a LedgerArgs, committee: Arc<Committee>) -> Result<Self> {
+    pub fn for_outsider(args: &'a LedgerArgs, membership: Arc<Membership>) -> Result<Self> {
         let url = args.ledger_url.as_ref().context("--ledger-url is required without --config")?;
-        let client = LedgerClient::new(url, committee)?;
+        let client = LedgerClient::new(url, membership)?;
         Ok(Self { client, url, sender: Sender::Outsider, timeout: args.timeout, stored_view: None })
     }
 
     /// Returns a session that reads with `keys`, and sends as the issuer.
     pub fn for_key_holder(
         args: &'a LedgerArgs,
-        committee: Arc<Committee>,
+        membership: Arc<Membership>,
         keys: &'a Arc<SecretKeys>,
     ) -> Result<Self> {
-        let session = Self::for_outsider(args, committee)?;
-        let sender = Sender::Member(MemberId::ISSUER, keys.as_ref());
+        let session = Self::for_outsider(args, membership)?;
+        let sender = Sender::Member(AccountId::ISSUER, keys.as_ref());
         Ok(Self { client: session.client.with_keys(keys.clone()), sender, ..session })
     }
 
@@ -130,10 +131,10 @@ impl<'a> LedgerSession<'a> {
 }
 
 /// Reads and validates a genesis file, including its keys.
-pub fn load_committee(genesis_file: &Path) -> Result<Arc<Committee>> {
-    let committee = Committee::new(kupari_files::read_json(genesis_file)?)
+pub fn load_membership(genesis_file: &Path) -> Result<Arc<Membership>> {
+    let membership = Membership::new(kupari_files::read_json(genesis_file)?)
         .with_context(|| format!("invalid genesis file {}", genesis_file.display()))?;
-    Ok(Arc::new(committee))
+    Ok(Arc::new(membership))
 }
 
 /// Replays the node's data directory without changing it. The node may be stopped or running.
@@ -141,7 +142,7 @@ pub fn read_member_state(setup: &Setup) -> Result<MemberState> {
     let directory = &setup.config.data_directory;
     let (owner, stored) = read_stored_log(directory)?;
     Identity::from(setup).check_owner(&owner, directory)?;
-    MemberState::from_stored_log(&setup.committee, setup.member, &stored)
+    MemberState::from_stored_log(&setup.membership, setup.member, &stored)
         .with_context(|| format!("cannot replay the log in {}", directory.display()))
 }
 
@@ -155,7 +156,7 @@ pub async fn run_on_complete_state<T>(
         let directory = &setup.config.data_directory;
         wait_for_heartbeats(directory, timeout, &CancellationToken::new())?;
         let stored = read_complete_log(directory, setup.into(), CopyPolicy::Accept, cancellation)?;
-        Ok(MemberState::from_stored_log(&setup.committee, setup.member, &stored)?)
+        Ok(MemberState::from_stored_log(&setup.membership, setup.member, &stored)?)
     };
     // A window may be ending, so the first read does not wait for the node to get in sync.
     let cancelled = CancellationToken::new();

@@ -29,7 +29,7 @@ fn find_listening_replica(
     setup: &Setup,
     is_candidate: impl Fn(ReplicaId) -> bool,
 ) -> Result<Option<ReplicaId>> {
-    let addresses = AddressBook::load(&setup.config.address_book_file, &setup.committee)?;
+    let addresses = AddressBook::load(&setup.config.address_book_file, &setup.membership)?;
     let is_listening = |replica: ReplicaId| {
         let address = addresses[setup.member.index()].get(usize::from(replica));
         let resolved = address.and_then(|address| address.as_str().to_socket_addrs().ok());

@@ -10,7 +10,7 @@ use kupari_protocol::message::{
 };
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::Behavior;
-use kupari_types::{Batch, Cut, Digest, MemberId, MemberSet, PaymentList, Remittance, Time};
+use kupari_types::{AccountId, Batch, Cut, Digest, MemberSet, PaymentList, Remittance, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -36,10 +36,10 @@ struct Proposal {
 pub(super) struct Attacker {
     setup: Arc<Setup>,
     /// The Byzantine member that this one pays.
-    payee: MemberId,
+    payee: AccountId,
     /// In the order of the aggregator ranking.
-    ranking: Vec<MemberId>,
-    honest_members: Vec<MemberId>,
+    ranking: Vec<AccountId>,
+    honest_members: Vec<AccountId>,
     bundle_rate: u32,
     request_rate: u32,
     next_tick_ms: u64,
@@ -56,16 +56,17 @@ impl Attacker {
         let coalition = plan.get_coalition();
         let later_members = coalition.iter().filter(|&member| member > setup.member);
         let payee = later_members.chain(coalition.iter()).next().unwrap_or(setup.member);
-        let behaviors = &plan.behaviors[&setup.member.0];
+        let behaviors = &plan.behaviors[&(setup.member.0 as u16)];
         // A core's payment would conflict with the proposals.
         let has_proposals =
             behaviors.contains(&Behavior::Equivocate) || behaviors.contains(&Behavior::Overdraw);
         Self {
             payee,
-            ranking: rank_aggregators(&setup.committee),
+            ranking: rank_aggregators(&setup.membership),
             honest_members: setup
-                .committee
-                .members()
+                .membership
+                .registry
+                .accounts()
                 .filter(|&member| !coalition.contains(member))
                 .collect(),
             bundle_rate: plan.bundle_rate,
@@ -113,7 +114,7 @@ impl Attacker {
     }
 
     /// Records an honest member's endorsement of an overdraft, or of both conflicting payments.
-    pub fn observe_message(&mut self, links: &mut Links, from: MemberId, message: &PeerMessage) {
+    pub fn observe_message(&mut self, links: &mut Links, from: AccountId, message: &PeerMessage) {
         if let PeerMessage::Aggregation(AggregationMessage::Endorse { root, .. }) = message
             && links.is_honest(from)
             && let Some(proposal) =
@@ -156,11 +157,11 @@ impl Attacker {
     /// Signs a payment of each of `amounts` at one index, once. Each call asks every honest member
     /// to endorse another of them than the last time, and than its neighbor.
     fn propose_payments(&mut self, cut: &Cut, links: &mut Links, name: Behavior, amounts: &[u64]) {
-        let Setup { committee, member, keys, .. } = &*self.setup;
+        let Setup { membership, member, keys, .. } = &*self.setup;
         let create_proposal = |&amount: &u64| {
             let payments = PaymentList::new([(self.payee, amount)]);
             let header = cut.create_payment_header(*member, &payments, Digest::default())?;
-            let batch = Batch::new(header.sign(committee, keys.as_ref()), payments);
+            let batch = Batch::new(header.sign(membership, keys.as_ref()), payments);
             let bundle = Arc::new(Bundle { batches: vec![batch.into()] });
             let root = bundle.build_tree().root();
             Some(Proposal { bundle, root, endorsers: MemberSet::default() })

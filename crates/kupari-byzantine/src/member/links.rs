@@ -13,7 +13,7 @@ use kupari_protocol::scheduler::Traffic;
 use kupari_sim::{Behavior, Corrupter, Observations};
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::encode;
-use kupari_types::{Digest, MemberId, MemberSet};
+use kupari_types::{AccountId, Digest, MemberSet};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::time::Instant;
@@ -35,7 +35,7 @@ pub(super) struct Links {
     coalition: MemberSet,
     /// The point that the whole coalition adds to or subtracts from its shares.
     share_offset: Endorsement,
-    delayed_frames: BinaryHeap<Reverse<(Instant, MemberId, Bytes)>>,
+    delayed_frames: BinaryHeap<Reverse<(Instant, AccountId, Bytes)>>,
 }
 
 impl Links {
@@ -45,9 +45,9 @@ impl Links {
         behaviors: Vec<Behavior>,
     ) -> anyhow::Result<Self> {
         let listener = Arc::new(bind_listener(setup.config.peer_listen_address)?);
-        let (committee, routes) = (setup.committee.clone(), setup.load_routes()?);
+        let (membership, routes) = (setup.membership.clone(), setup.load_routes()?);
         let local = NodeId { member: setup.member, replica: setup.config.replica };
-        let mut transport = Transport::start(committee, local, &setup.keys, listener, routes)?;
+        let mut transport = Transport::start(membership, local, &setup.keys, listener, routes)?;
         transport.set_leading(behaviors.contains(&Behavior::Silence));
         Ok(Self {
             transport,
@@ -66,12 +66,12 @@ impl Links {
         self.behaviors.contains(&behavior)
     }
 
-    pub fn is_honest(&self, member: MemberId) -> bool {
+    pub fn is_honest(&self, member: AccountId) -> bool {
         !self.coalition.contains(member)
     }
 
     /// Keeps the batches that an honest member sent.
-    pub fn observe_message(&mut self, from: MemberId, message: &PeerMessage) {
+    pub fn observe_message(&mut self, from: AccountId, message: &PeerMessage) {
         if self.is_honest(from) {
             self.observations.add_message(message);
             self.observations.truncate(MAX_OBSERVATION_COUNT);
@@ -80,7 +80,7 @@ impl Links {
 
     pub fn send_unchanged(
         &mut self,
-        recipients: impl IntoIterator<Item = MemberId>,
+        recipients: impl IntoIterator<Item = AccountId>,
         message: &PeerMessage,
     ) {
         let bytes = Bytes::from(encode(message));
@@ -90,11 +90,11 @@ impl Links {
     }
 
     /// Sends `message` to `recipient`, or else to all. Only honest members get a corrupted one.
-    pub fn send_corrupted(&mut self, recipient: Option<MemberId>, message: PeerMessage) {
+    pub fn send_corrupted(&mut self, recipient: Option<AccountId>, message: PeerMessage) {
         let (setup, original_bytes) = (self.setup.clone(), Bytes::from(encode(&message)));
         let is_recipient =
-            |&peer: &MemberId| recipient.map_or(peer != setup.member, |to| peer == to);
-        for to in setup.committee.members().filter(is_recipient) {
+            |&peer: &AccountId| recipient.map_or(peer != setup.member, |to| peer == to);
+        for to in setup.membership.registry.accounts().filter(is_recipient) {
             let corrupted = match self.is_honest(to) {
                 true => self.corrupt_message(message.clone()),
                 false => Some((message.clone(), 0)),
@@ -119,7 +119,7 @@ impl Links {
         let shift_endorsement = |endorsement: &Endorsement, sign: i64| {
             let mut offset = self.share_offset;
             offset.0[0] ^= if sign < 0 { SIGN_BIT } else { 0 };
-            let verifier = self.setup.committee.verifier();
+            let verifier = self.setup.membership.registry.verifier();
             verifier.aggregate_endorsements(&[*endorsement, offset]).unwrap_or(offset)
         };
         let mut corrupter = Corrupter {

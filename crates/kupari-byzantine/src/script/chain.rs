@@ -7,7 +7,7 @@ use kupari_node::Setup;
 use kupari_protocol::message::Bundle;
 use kupari_types::crypto::Endorsement;
 use kupari_types::{
-    Batch, Certificate, Cut, Digest, Head, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt,
+    AccountId, Batch, Certificate, Cut, Digest, Head, HeaderBody, MerkleTree, PaymentList, Receipt,
     Remittance, RemittanceGroup, RemittanceLayout, RemittanceProof, RemittanceSet,
 };
 use serde_json::Value;
@@ -21,13 +21,13 @@ pub struct SignedBatch {
     pub parent_cut: Cut,
     pub cut: Cut,
     /// One proof for each leaf of the remittance tree, with its payee.
-    pub remittances: Vec<(MemberId, RemittanceProof)>,
+    pub remittances: Vec<(AccountId, RemittanceProof)>,
 }
 
 impl SignedBatch {
     /// Signs the batch that `command` describes, as the member of `setup`.
     pub fn new(setup: &Setup, parent_cut: Cut, command: &Command) -> Result<Self> {
-        let rows = command.payments.iter().map(|&(payee, amount)| (MemberId(payee), amount));
+        let rows = command.payments.iter().map(|&(payee, amount)| (AccountId(payee), amount));
         let payments = PaymentList::new(rows);
         let layout = match command.has_sorted_layout {
             true => RemittanceLayout::Sorted,
@@ -47,14 +47,15 @@ impl SignedBatch {
         }
         header.block_height = command.block_height.unwrap_or(header.block_height);
         header.session.take_if(|_| command.is_version_1);
-        let batch = Batch::new(header.sign(&setup.committee, setup.keys.as_ref()), payments).into();
+        let batch =
+            Batch::new(header.sign(&setup.membership, setup.keys.as_ref()), payments).into();
         let mut signed = Self { batch, cut: parent_cut.clone(), parent_cut, remittances };
         let unsigned = Certificate::new(Digest::default(), <_>::default(), Endorsement([0; 48]));
         signed.set_certificate(&unsigned.into());
         Ok(signed)
     }
 
-    pub fn get_payer(&self) -> MemberId {
+    pub fn get_payer(&self) -> AccountId {
         self.batch.header().payer
     }
 
@@ -72,13 +73,17 @@ impl SignedBatch {
         self.cut.apply_batch(&self.batch, head.into());
     }
 
-    pub fn find_remittances(&self, payee: MemberId, group_index: usize) -> Option<RemittanceProof> {
+    pub fn find_remittances(
+        &self,
+        payee: AccountId,
+        group_index: usize,
+    ) -> Option<RemittanceProof> {
         let mut groups = self.remittances.iter().filter(|(member, _)| *member == payee);
         groups.nth(group_index).map(|(_, proof)| proof.clone())
     }
 
     /// Returns the receipt of `payee`, or else of the first payee, without remittances.
-    pub fn create_receipt(&self, payee: Option<MemberId>) -> Result<Receipt> {
+    pub fn create_receipt(&self, payee: Option<AccountId>) -> Result<Receipt> {
         let first_payee = self.remittances.first().context("the batch has no payment")?.0;
         let head = self.get_head().clone();
         Ok(Receipt::new(head, self.batch.payments(), payee.unwrap_or(first_payee)))
@@ -95,8 +100,8 @@ fn parse_remittance(value: &Value) -> Remittance {
 fn create_remittances(
     command: &Command,
     layout: RemittanceLayout,
-) -> Result<(Digest, Vec<(MemberId, RemittanceProof)>)> {
-    let mut payees = command.payments.iter().map(|&(payee, _)| MemberId(payee));
+) -> Result<(Digest, Vec<(AccountId, RemittanceProof)>)> {
+    let mut payees = command.payments.iter().map(|&(payee, _)| AccountId(payee));
     if command.remittance_groups.is_empty() {
         let ids = payees.clone().map(|_| format!("{:032x}", rand::random::<u128>()));
         let texts = Vec::from_iter(ids.map(|id| Remittance::new(id, String::new())));

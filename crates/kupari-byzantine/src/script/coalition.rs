@@ -11,7 +11,7 @@ use kupari_protocol::message::{
     AggregationMessage, BundleNotice, CatchUpMessage, ChainMessage, CutRequest, CutScope,
     FeedMessage, PeerMessage, ReceiptPage, RelayTask, Shard, ShardLayout,
 };
-use kupari_types::{Cut, Digest, Domain, MemberId, MerkleTree, Receipt};
+use kupari_types::{AccountId, Cut, Digest, Domain, MerkleTree, Receipt};
 use tokio::sync::{broadcast, mpsc};
 use tokio::time::{Instant, sleep_until};
 
@@ -19,7 +19,7 @@ use super::chain::SignedBatch;
 use super::command::Command;
 
 pub struct Coalition {
-    pub setups: BTreeMap<MemberId, Setup>,
+    pub setups: BTreeMap<AccountId, Setup>,
     pub links: ByzantineLinks,
     pub certified_count: AtomicU64,
 }
@@ -29,7 +29,7 @@ impl Coalition {
     pub async fn certify_batch(
         &self,
         signed: &mut SignedBatch,
-        endorsers: &[MemberId],
+        endorsers: &[AccountId],
     ) -> Result<()> {
         let bundle_root = signed.create_bundle().build_tree().root();
         let parse_share = |message| match message {
@@ -49,7 +49,7 @@ impl Coalition {
     pub async fn count_endorsements(
         &self,
         signed: &SignedBatch,
-        endorsers: &[MemberId],
+        endorsers: &[AccountId],
     ) -> Result<usize> {
         let parse_answer = |message| match message {
             PeerMessage::Aggregation(AggregationMessage::Endorse { .. }) => Some(1),
@@ -66,12 +66,12 @@ impl Coalition {
             .sum())
     }
 
-    pub fn send_certificate(&self, signed: &SignedBatch, recipients: &[MemberId]) {
+    pub fn send_certificate(&self, signed: &SignedBatch, recipients: &[AccountId]) {
         let message = ChainMessage::Certified(signed.get_head().certified.clone().into());
         self.links.send_message(signed.get_payer(), recipients, message);
     }
 
-    pub fn submit_batch(&self, signed: &SignedBatch, aggregators: &[MemberId]) {
+    pub fn submit_batch(&self, signed: &SignedBatch, aggregators: &[AccountId]) {
         let message = AggregationMessage::Submit(signed.batch.clone());
         self.links.send_message(signed.get_payer(), aggregators, message);
     }
@@ -79,7 +79,7 @@ impl Coalition {
     pub async fn certify_next_skip(
         &self,
         parent: &SignedBatch,
-        endorsers: &[MemberId],
+        endorsers: &[AccountId],
     ) -> SignedBatch {
         let setup = &self.setups[&parent.get_payer()];
         let skip = SignedBatch::new(setup, parent.cut.clone(), &Command::default());
@@ -93,8 +93,8 @@ impl Coalition {
     pub async fn advance_by_pairs(
         &self,
         mut head: SignedBatch,
-        endorsers: &[MemberId],
-        aggregators: &[MemberId],
+        endorsers: &[AccountId],
+        aggregators: &[AccountId],
         interval: Duration,
     ) {
         let (pair_sender, mut pair_receiver) = mpsc::channel(5);
@@ -133,10 +133,10 @@ impl Coalition {
     }
 
     /// Returns the chain of `payer` as `peer` has it, once its head is a seal.
-    pub async fn fetch_seal(&self, payer: MemberId, peer: MemberId) -> Result<Cut> {
-        let committee = &self.setups[&payer].committee;
+    pub async fn fetch_seal(&self, payer: AccountId, peer: AccountId) -> Result<Cut> {
+        let membership = &self.setups[&payer].membership;
         let request = CatchUpMessage::CutRequest(CutRequest {
-            indexes: vec![0; committee.member_count()],
+            indexes: vec![0; membership.registry.account_count()],
             scope: CutScope::Compact,
             view_height: None,
         });
@@ -146,7 +146,7 @@ impl Coalition {
             _ => None,
         };
         let entries = self.links.collect_answers(payer, &[peer], request, parse_entry).await?;
-        let mut cut = Cut::new(committee);
+        let mut cut = Cut::new(membership);
         cut.merge_entry(&entries[&peer]);
         Ok(cut)
     }
@@ -155,8 +155,8 @@ impl Coalition {
     /// `step` sequence numbers later.
     pub async fn answer_receipt_queries(
         &self,
-        mut inbox: broadcast::Receiver<(MemberId, PeerMessage)>,
-        payer: MemberId,
+        mut inbox: broadcast::Receiver<(AccountId, PeerMessage)>,
+        payer: AccountId,
         receipts: Vec<Receipt>,
         step: u64,
         interval: Duration,
@@ -178,7 +178,7 @@ impl Coalition {
 }
 
 /// Returns a request to forward one shard of `shard_bytes` to `recipients`.
-pub fn create_relay_task(recipients: &[MemberId], shard_bytes: usize) -> AggregationMessage {
+pub fn create_relay_task(recipients: &[AccountId], shard_bytes: usize) -> AggregationMessage {
     let bytes = vec![0u8; shard_bytes];
     let leaf = Digest::compute(Domain::BundleShard, bytes.as_slice());
     let tree = MerkleTree::new(vec![leaf, Digest(rand::random())]);

@@ -47,16 +47,16 @@ pub struct Command {
     pub name: Option<CommandName>,
     /// The acting member. By default it is the payer of `batch`, or else the first member.
     #[serde(alias = "payer", alias = "sender")]
-    pub member: Option<u16>,
+    pub member: Option<u32>,
     /// A handle. Handle 0 is the empty chain.
     pub batch: Option<usize>,
     pub locks: Vec<usize>,
-    pub recipients: Vec<u16>,
-    pub aggregators: Vec<u16>,
-    pub peer: u16,
-    pub payee: Option<u16>,
+    pub recipients: Vec<u32>,
+    pub aggregators: Vec<u32>,
+    pub peer: u32,
+    pub payee: Option<u32>,
     /// Pairs of a payee and an amount.
-    pub payments: Vec<(u16, u64)>,
+    pub payments: Vec<(u32, u64)>,
     /// Each list of texts becomes a leaf for the first payee. Without any, the ids are random.
     pub remittance_groups: Vec<Vec<Value>>,
     pub group_index: usize,

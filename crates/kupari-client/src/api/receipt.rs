@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Committee, Currency, Receipt};
+use kupari_types::{Currency, Membership, Receipt};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -92,15 +92,15 @@ impl ReceiptDocumentError {
 
 impl ReceiptDocument {
     /// Describes the payment `sequence` of `receipt`. Returns `None` if it holds no such payment.
-    pub fn new(committee: &Committee, receipt: &Receipt, sequence: u64) -> Option<Self> {
+    pub fn new(membership: &Membership, receipt: &Receipt, sequence: u64) -> Option<Self> {
         let transfer = receipt.iter_transfers().find(|transfer| transfer.sequence == sequence)?;
         Some(Self {
-            network_id: committee.network_id().to_string(),
-            payer: committee.get_name(receipt.payer()).to_owned(),
-            payee: committee.get_name(receipt.payee).to_owned(),
+            network_id: membership.config.network_id().to_string(),
+            payer: membership.registry.get_name(receipt.payer()).to_owned(),
+            payee: membership.registry.get_name(receipt.payee).to_owned(),
             sequence,
             amount_minor: transfer.amount,
-            currency: committee.currency(),
+            currency: membership.config.currency(),
             id: transfer.remittance.map(|remittance| remittance.id.clone()),
             reference: transfer.remittance.map(|remittance| remittance.reference.clone()),
             details: Some(RemittanceDetails::new(transfer.remittance))
@@ -123,12 +123,13 @@ impl ReceiptDocument {
 
     /// Decodes `proof` and checks that every other field matches it. The document is proven only
     /// once [`Receipt::verify`] has also succeeded on the result.
-    pub fn decode_proof(&self, committee: &Committee) -> Result<Receipt, ReceiptDocumentError> {
+    pub fn decode_proof(&self, membership: &Membership) -> Result<Receipt, ReceiptDocumentError> {
         use ReceiptDocumentError::{MalformedProof, Mismatch, OtherNetwork};
 
         let bytes = BASE64_STANDARD.decode(&self.proof).map_err(|_| MalformedProof)?;
         let receipt = decode(&bytes).map_err(|_| MalformedProof)?;
-        let expected = Self::new(committee, &receipt, self.sequence).ok_or(Mismatch("sequence"))?;
+        let expected =
+            Self::new(membership, &receipt, self.sequence).ok_or(Mismatch("sequence"))?;
         let checks = [
             (self.network_id == expected.network_id, OtherNetwork),
             (self.payer == expected.payer, Mismatch("payer")),

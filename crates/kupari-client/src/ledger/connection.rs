@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::Credential;
 use kupari_types::ledger::api::compute_transfer_time;
@@ -25,23 +25,24 @@ const MAX_RESPONSE_BYTES: usize = 32 << 20;
 pub(super) struct Connection {
     pool: Arc<Mutex<reqwest::Client>>,
     base_url: String,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     keys: Option<Arc<SecretKeys>>,
     /// The answer to the ledger's latest challenge.
     credential: Arc<Mutex<Option<Credential>>>,
 }
 
 impl Connection {
-    pub fn new(base_url: &str, committee: Arc<Committee>) -> Result<Self, LedgerError> {
-        let http = create_pool(&committee)?;
+    pub fn new(base_url: &str, membership: Arc<Membership>) -> Result<Self, LedgerError> {
+        let http = create_pool(&membership)?;
         // An invalid URL fails here, so that every later request can be cloned.
         http.get(base_url).build()?;
-        let tls_url = convert_to_tls_url(base_url).filter(|_| !committee.genesis().is_devnet());
+        let tls_url =
+            convert_to_tls_url(base_url).filter(|_| !membership.config.genesis().is_devnet());
         let base_url = tls_url.as_ref().map_or(base_url, Url::as_str).trim_end_matches('/').into();
         Ok(Self {
             pool: Arc::new(http.into()),
             base_url,
-            committee,
+            membership,
             keys: None,
             credential: Arc::default(),
         })
@@ -58,7 +59,7 @@ impl Connection {
     /// Makes the next request resolve the ledger's name again. Retries would otherwise keep a
     /// connection to an address that the ledger has left alive for ever.
     pub fn discard_connections(&self) {
-        if let Ok(pool) = create_pool(&self.committee) {
+        if let Ok(pool) = create_pool(&self.membership) {
             *self.lock_pool() = pool;
         }
     }
@@ -106,12 +107,12 @@ impl Connection {
 
     fn sign_challenge(&self, response: &Response) -> Option<Credential> {
         let challenge = response.headers().get(WWW_AUTHENTICATE)?.to_str().ok()?;
-        Credential::sign_challenge(&self.committee, self.keys.as_ref()?, challenge)
+        Credential::sign_challenge(&self.membership, self.keys.as_ref()?, challenge)
     }
 }
 
-fn create_pool(committee: &Committee) -> reqwest::Result<reqwest::Client> {
-    let tls_config = create_tls_config(committee.genesis().ledger_key);
+fn create_pool(membership: &Membership) -> reqwest::Result<reqwest::Client> {
+    let tls_config = create_tls_config(membership.config.genesis().ledger_key);
     create_client_builder().tls_backend_preconfigured(tls_config).build()
 }
 
@@ -181,7 +182,7 @@ mod tests {
                 });
             }
         });
-        let connection = Connection::new(&url, TestNetwork::new(1, 0).committee).unwrap();
+        let connection = Connection::new(&url, TestNetwork::new(1, 0).membership).unwrap();
         for expected in [502, 404, 200] {
             match connection.send_request(connection.create_get_request("view")).await {
                 Ok((status, _)) | Err(LedgerError::UnexpectedStatus(status)) => {
@@ -194,15 +195,15 @@ mod tests {
 
     #[test]
     fn url_of_another_machine_gets_tls_on_the_same_port() {
-        let committee = TestNetwork::new(1, 0).committee;
+        let membership = TestNetwork::new(1, 0).membership;
         for (url, expected) in [
             ("http://ledger.example:7000/", "https://ledger.example:7000"),
             ("http://ledger.example/prefix", "https://ledger.example:80/prefix"),
             ("https://ledger.example", "https://ledger.example"),
             ("http://127.0.0.1:7000", "http://127.0.0.1:7000"),
         ] {
-            assert_eq!(Connection::new(url, committee.clone()).unwrap().base_url, expected);
+            assert_eq!(Connection::new(url, membership.clone()).unwrap().base_url, expected);
         }
-        assert!(Connection::new("not a URL", committee).is_err());
+        assert!(Connection::new("not a URL", membership).is_err());
     }
 }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::mem::discriminant;
 
 use kupari_types::ledger::{LedgerView, Transaction};
-use kupari_types::{Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId};
+use kupari_types::{AccountId, CutEntry, Digest, MAX_LOCKED_HEADERS, Membership};
 
 use crate::limits::{
     CHECKPOINT_LANE_BYTES, CHECKPOINT_LANE_WORK, HEAD_WORK, QUEUED_CHECKPOINTS_PER_MEMBER,
@@ -75,10 +75,10 @@ impl SenderQueue {
 }
 
 impl CheckpointLane {
-    pub(super) fn new(committee: &Committee) -> Self {
-        let limits = Limits::from_committee(committee);
+    pub(super) fn new(membership: &Membership) -> Self {
+        let limits = Limits::from_membership(membership);
         Self {
-            senders: vec![SenderQueue::default(); committee.member_count()],
+            senders: vec![SenderQueue::default(); membership.registry.account_count()],
             served_count: 0,
             max_queued_count: limits.max_queued_checkpoints,
             locks_per_turn: limits.locks_per_turn,
@@ -89,7 +89,7 @@ impl CheckpointLane {
     /// whose id is returned, so filling the lane delays nobody whose turn is earlier.
     pub(super) fn push(
         &mut self,
-        sender: MemberId,
+        sender: AccountId,
         checkpoint: AuthenticatedTransaction,
     ) -> Result<Option<Digest>, AdmissionError> {
         if !self.senders[sender.index()].has_room(&checkpoint.signed.transaction) {

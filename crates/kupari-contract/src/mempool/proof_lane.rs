@@ -7,7 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{CertificateVerifier, Committee, Digest, MemberId};
+use kupari_types::{AccountId, CertificateVerifier, Digest, Membership};
 
 use crate::limits::PROOF_LANE_BYTES;
 use crate::{AdmissionError, AuthenticatedTransaction};
@@ -19,21 +19,21 @@ const FAILURES_OF_OUTSIDERS: usize = 32;
 const VERIFIED_CERTIFICATE_CAPACITY: usize = 64;
 
 pub(super) struct ProofLane {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     verifier: CertificateVerifier,
     queue: VecDeque<AuthenticatedTransaction>,
     /// The first admitted proof against each member.
-    slashing_ids: HashMap<MemberId, Digest>,
+    slashing_ids: HashMap<AccountId, Digest>,
     /// The first admitted proof that halts payouts.
     halting_id: Option<Digest>,
-    failure_counts: HashMap<Option<MemberId>, usize>,
+    failure_counts: HashMap<Option<AccountId>, usize>,
 }
 
 impl ProofLane {
-    pub(super) fn new(committee: Arc<Committee>) -> Self {
+    pub(super) fn new(membership: Arc<Membership>) -> Self {
         Self {
-            verifier: CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY),
-            committee,
+            verifier: CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY),
+            membership,
             queue: VecDeque::new(),
             slashing_ids: HashMap::new(),
             halting_id: None,
@@ -61,7 +61,7 @@ impl ProofLane {
         &mut self,
         id: Digest,
         proof: &FraudProof,
-        sender: Option<MemberId>,
+        sender: Option<AccountId>,
     ) -> Result<(), AdmissionError> {
         let needs_pairing = !matches!(proof, FraudProof::DoubleSpend(_));
         let failure_count = self.failure_counts.entry(sender).or_default();
@@ -69,7 +69,7 @@ impl ProofLane {
         if needs_pairing && *failure_count >= quota {
             return Err(AdmissionError::QuotaExceeded);
         }
-        let result = proof.verify(&self.committee, &mut self.verifier);
+        let result = proof.verify(&self.membership, &mut self.verifier);
         result.inspect_err(|_| *failure_count += usize::from(needs_pairing))?;
         for offender in proof.get_offenders().iter() {
             self.slashing_ids.entry(offender).or_insert(id);

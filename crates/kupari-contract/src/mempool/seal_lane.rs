@@ -3,7 +3,7 @@
 //! Every member has an equal share of each block, so nobody can delay another's transaction. One
 //! that exceeds the share takes the member's turn in the checkpoint lane instead.
 
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 use crate::limits::PROOF_LANE_BYTES;
 use crate::{AuthenticatedTransaction, Limits};
@@ -14,14 +14,14 @@ pub(super) struct SealLane {
 }
 
 impl SealLane {
-    pub(super) fn new(committee: &Committee) -> Self {
-        Self { queues: vec![Vec::new(); committee.member_count()] }
+    pub(super) fn new(membership: &Membership) -> Self {
+        Self { queues: vec![Vec::new(); membership.registry.account_count()] }
     }
 
     /// Returns whether `transaction` fits the share of `sender`.
     pub(super) fn has_room(
         &self,
-        sender: MemberId,
+        sender: AccountId,
         transaction: &AuthenticatedTransaction,
     ) -> bool {
         let queue = &self.queues[sender.index()];
@@ -30,7 +30,7 @@ impl SealLane {
             && count_bytes(queue) + transaction.byte_count <= limits.seal_bytes_per_member
     }
 
-    pub(super) fn push(&mut self, sender: MemberId, transaction: AuthenticatedTransaction) {
+    pub(super) fn push(&mut self, sender: AccountId, transaction: AuthenticatedTransaction) {
         self.queues[sender.index()].push(transaction);
     }
 

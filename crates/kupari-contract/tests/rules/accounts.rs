@@ -1,7 +1,7 @@
 //! Deposits, writer records, authentication and replays.
 
 use kupari_contract::AdmissionError;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{SignedTransaction, Transaction, WriterRecord};
 
@@ -11,7 +11,7 @@ use crate::fixture::*;
 fn deposit_is_idempotent_per_member() {
     let mut fixture = Fixture::new(4);
     for member in [PAYER, PAYEE] {
-        fixture.assert_applied(MemberId::ISSUER, create_credit(member.0.into(), member, u64::MAX));
+        fixture.assert_applied(AccountId::ISSUER, create_credit(member.0.into(), member, u64::MAX));
     }
     fixture.assert_applied(PAYER, create_deposit(1, 50));
     fixture.assert_redundant(PAYER, create_deposit(1, 50));
@@ -29,7 +29,7 @@ fn transaction_needs_its_senders_signature() {
     let cases = [
         (None, AdmissionError::Unsigned),
         (Some((PAYER, signature)), AdmissionError::InvalidSignature(PAYER)),
-        (Some((MemberId(4), signature)), AdmissionError::InvalidSignature(MemberId(4))),
+        (Some((AccountId(4), signature)), AdmissionError::InvalidSignature(AccountId(4))),
     ];
     for (authorization, expected) in cases {
         let forged = SignedTransaction { authorization, ..signed.clone() };
@@ -41,7 +41,7 @@ fn transaction_needs_its_senders_signature() {
 fn replay_never_executes_or_uses_quota() {
     let mut fixture = Fixture::new(4);
     let signed = fixture.sign_transaction(PAYER, create_deposit(0, 5));
-    fixture.submit_transaction(MemberId::ISSUER, create_credit(0, PAYER, 5)).unwrap();
+    fixture.submit_transaction(AccountId::ISSUER, create_credit(0, PAYER, 5)).unwrap();
     for _ in 0..100 {
         assert_eq!(
             fixture.ledger.submit_transaction(signed.clone()).unwrap().outcome,

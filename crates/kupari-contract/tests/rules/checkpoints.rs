@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_contract::AdmissionError;
 use kupari_types::ledger::Transaction;
-use kupari_types::{CutEntry, MemberId};
+use kupari_types::{AccountId, CutEntry};
 
 use crate::fixture::*;
 
@@ -68,7 +68,7 @@ fn cyclic_cut_is_accepted_whole_and_rejected_in_part() {
 #[test]
 fn withdrawal_is_paid_once_when_its_cut_matures() {
     let mut fixture = Fixture::new(4);
-    let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), 300)]);
+    let cut = fixture.create_cut(&[(PAYER, fixture.network.membership.config.ledger_payee(), 300)]);
     fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
     fixture.produce_blocks(CHALLENGE_WINDOW - 1);
     assert_eq!(fixture.get_account(PAYER).withdrawn, 0);
@@ -118,10 +118,10 @@ fn repeated_or_unknown_payer_is_refused() {
     let mut fixture = Fixture::new(4);
     let entry = fixture.create_cut(&[(PAYER, PAYEE, 5)]).get_entry(PAYER).unwrap();
     let mut unknown = entry.clone();
-    Arc::make_mut(&mut unknown.head).certified.header.payer = MemberId(4);
+    Arc::make_mut(&mut unknown.head).certified.header.payer = AccountId(4);
     for malformed in [
         Transaction::SubmitCheckpoint { entries: Vec::new(), locks: vec![entry.head.to_signed()] },
-        Transaction::SubmitLocks { payer: MemberId(4), head: None, batches: Vec::new() },
+        Transaction::SubmitLocks { payer: AccountId(4), head: None, batches: Vec::new() },
         Transaction::SubmitLocks { payer: PAYER, head: Some(unknown.clone()), batches: Vec::new() },
     ] {
         assert_eq!(
@@ -132,7 +132,7 @@ fn repeated_or_unknown_payer_is_refused() {
     let checkpoints = [
         create_partial_checkpoint([entry.clone(), entry]),
         create_partial_checkpoint([unknown]),
-        Transaction::ReportSeals(vec![(MemberId(4), 1)]),
+        Transaction::ReportSeals(vec![(AccountId(4), 1)]),
     ];
     for checkpoint in checkpoints {
         assert_eq!(

@@ -4,15 +4,15 @@ use kupari_contract::{AdmissionError, ExecutedBlock, MemoryLedger};
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{AccountView, FraudProof, SignedTransaction, Transaction, TransferKind};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, Digest, MemberId, SignedHeader};
+use kupari_types::{AccountId, Batch, Cut, Digest, SignedHeader};
 
 pub const DEPOSIT: u64 = 1_000;
 pub const CHALLENGE_WINDOW: u64 = 4;
 pub const CLOSING_WINDOW: u64 = 40;
-pub const PAYER: MemberId = MemberId(0);
-pub const PAYEE: MemberId = MemberId(1);
-pub const ACCOMPLICE: MemberId = MemberId(2);
-pub const ENDORSER: MemberId = MemberId(3);
+pub const PAYER: AccountId = AccountId(0);
+pub const PAYEE: AccountId = AccountId(1);
+pub const ACCOMPLICE: AccountId = AccountId(2);
+pub const ENDORSER: AccountId = AccountId(3);
 
 pub struct Fixture {
     pub network: TestNetwork,
@@ -27,7 +27,7 @@ pub fn create_deposit(id: u64, amount: u64) -> Transaction {
     Transaction::Deposit { id: create_id(id), amount }
 }
 
-pub fn create_credit(id: u64, member: MemberId, amount: u64) -> Transaction {
+pub fn create_credit(id: u64, member: AccountId, amount: u64) -> Transaction {
     Transaction::Credit { id: create_id(id), member, amount }
 }
 
@@ -48,17 +48,17 @@ impl Fixture {
 
     pub fn from_network(network: TestNetwork) -> Self {
         Self {
-            ledger: MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone()),
+            ledger: MemoryLedger::new(network.membership.clone(), network.ledger_keys.clone()),
             network,
         }
     }
 
     /// Returns the cut after one certified batch for each `(payer, payee, amount)`.
-    pub fn create_cut(&self, payments: &[(MemberId, MemberId, u64)]) -> Cut {
-        self.extend_cut(&Cut::new(&self.network.committee), payments)
+    pub fn create_cut(&self, payments: &[(AccountId, AccountId, u64)]) -> Cut {
+        self.extend_cut(&Cut::new(&self.network.membership), payments)
     }
 
-    pub fn extend_cut(&self, cut: &Cut, payments: &[(MemberId, MemberId, u64)]) -> Cut {
+    pub fn extend_cut(&self, cut: &Cut, payments: &[(AccountId, AccountId, u64)]) -> Cut {
         let mut cut = cut.clone();
         for &(payer, payee, amount) in payments {
             self.network.pay(&mut cut, payer, &[(payee, amount)]);
@@ -70,31 +70,32 @@ impl Fixture {
     pub fn sign_header(
         &self,
         cut: &Cut,
-        payer: MemberId,
-        payee: MemberId,
+        payer: AccountId,
+        payee: AccountId,
         amount: u64,
     ) -> SignedHeader {
         self.network.create_batch(cut, payer, &[(payee, amount)]).signed().clone()
     }
 
-    pub fn apply_batch(&self, cut: &mut Cut, batch: &Batch, signers: &[MemberId]) {
+    pub fn apply_batch(&self, cut: &mut Cut, batch: &Batch, signers: &[AccountId]) {
         cut.apply_batch(batch, self.network.certify(batch, signers));
     }
 
     pub fn create_checkpoint(&self, cut: &Cut) -> Transaction {
-        let entries = self.network.committee.members().filter_map(|payer| cut.get_entry(payer));
+        let entries =
+            self.network.membership.registry.accounts().filter_map(|payer| cut.get_entry(payer));
         Transaction::SubmitCheckpoint { entries: entries.collect(), locks: Vec::new() }
     }
 
     /// Returns a valid proof against `payer`. Each `variant` gives another one.
-    pub fn create_double_spend(&self, payer: MemberId, variant: u64) -> Transaction {
+    pub fn create_double_spend(&self, payer: AccountId, variant: u64) -> Transaction {
         let headers = [1, 2 + variant]
             .map(|amount| self.sign_header(&self.create_cut(&[]), payer, PAYEE, amount));
         Transaction::SubmitFraudProof(FraudProof::DoubleSpend(Box::new(headers)))
     }
 
     /// Returns a proof of two certified payments by `PAYER` at one index.
-    pub fn create_conflicting_certificates(&self, signers: [&[MemberId]; 2]) -> Transaction {
+    pub fn create_conflicting_certificates(&self, signers: [&[AccountId]; 2]) -> Transaction {
         let heads = [0, 1].map(|side| {
             let batch = self.network.create_batch(
                 &self.create_cut(&[]),
@@ -108,15 +109,15 @@ impl Fixture {
 
     pub fn sign_transaction(
         &self,
-        sender: MemberId,
+        sender: AccountId,
         transaction: Transaction,
     ) -> SignedTransaction {
         let keys = match sender {
-            MemberId::ISSUER => self.network.ledger_keys.as_ref(),
+            AccountId::ISSUER => self.network.ledger_keys.as_ref(),
             _ => self.network.keys[sender.index()].as_ref(),
         };
         SignedTransaction::sign(
-            &self.network.committee,
+            &self.network.membership,
             sender,
             keys,
             self.get_height(),
@@ -126,33 +127,33 @@ impl Fixture {
 
     pub fn submit_transaction(
         &mut self,
-        sender: MemberId,
+        sender: AccountId,
         transaction: Transaction,
     ) -> Result<TransactionStatus, AdmissionError> {
         self.ledger.submit_transaction(self.sign_transaction(sender, transaction))
     }
 
     /// Submits `transaction`, produces one block and returns the outcome.
-    pub fn execute_transaction(&mut self, sender: MemberId, transaction: Transaction) -> Outcome {
+    pub fn execute_transaction(&mut self, sender: AccountId, transaction: Transaction) -> Outcome {
         let status = self.submit_transaction(sender, transaction).unwrap();
         let statuses = self.produce_block().statuses;
         statuses.into_iter().find(|executed| executed.id == status.id).unwrap_or(status).outcome
     }
 
     #[track_caller]
-    pub fn assert_applied(&mut self, sender: MemberId, transaction: Transaction) {
+    pub fn assert_applied(&mut self, sender: AccountId, transaction: Transaction) {
         let outcome = self.execute_transaction(sender, transaction);
         assert_eq!(outcome, Outcome::Applied { height: self.get_height() });
     }
 
     #[track_caller]
-    pub fn assert_redundant(&mut self, sender: MemberId, transaction: Transaction) {
+    pub fn assert_redundant(&mut self, sender: AccountId, transaction: Transaction) {
         let outcome = self.execute_transaction(sender, transaction);
         assert!(matches!(outcome, Outcome::Redundant { .. }), "{outcome:?}");
     }
 
     #[track_caller]
-    pub fn assert_rejected(&mut self, sender: MemberId, transaction: Transaction, cause: &str) {
+    pub fn assert_rejected(&mut self, sender: AccountId, transaction: Transaction, cause: &str) {
         let outcome = self.execute_transaction(sender, transaction);
         let is_expected =
             matches!(&outcome, Outcome::Rejected { reason, .. } if reason.contains(cause));
@@ -175,7 +176,7 @@ impl Fixture {
         let executed = self.ledger.produce_block(self.get_height() * 1_000);
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
-        for (member, account) in self.network.committee.members().zip(&view.accounts) {
+        for (member, account) in self.network.membership.registry.accounts().zip(&view.accounts) {
             funds_in += account.deposited + u128::from(TestNetwork::BOND);
             funds_out +=
                 account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
@@ -203,7 +204,7 @@ impl Fixture {
         self.ledger.view().height
     }
 
-    pub fn get_account(&self, member: MemberId) -> &AccountView {
+    pub fn get_account(&self, member: AccountId) -> &AccountView {
         self.ledger.view().get_account(member)
     }
 

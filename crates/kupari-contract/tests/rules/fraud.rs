@@ -1,7 +1,7 @@
 //! Slashing.
 
 use kupari_contract::{AdmissionError, AuthenticatedTransaction, Contract};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{
     AccountStatus, FraudProof, FraudProofError, SignedTransaction, Transaction,
@@ -9,8 +9,8 @@ use kupari_types::ledger::{
 
 use crate::fixture::*;
 
-fn list_slashed_members(fixture: &Fixture) -> Vec<u16> {
-    let members = fixture.network.committee.members();
+fn list_slashed_members(fixture: &Fixture) -> Vec<u32> {
+    let members = fixture.network.membership.registry.accounts();
     members
         .filter(|&member| fixture.get_account(member).is_slashed)
         .map(|offender| offender.0)
@@ -57,12 +57,12 @@ fn bond_is_slashed_once_however_the_proof_is_repeated() {
 #[test]
 fn contract_slashes_once_without_the_help_of_the_mempool() {
     let fixture = Fixture::new(4);
-    let committee = &fixture.network.committee;
+    let membership = &fixture.network.membership;
     let proofs = [0, 0, 1].map(|variant| {
         let signed = fixture.sign_transaction(PAYEE, fixture.create_double_spend(PAYER, variant));
-        AuthenticatedTransaction::new(committee, signed).unwrap()
+        AuthenticatedTransaction::new(membership, signed).unwrap()
     });
-    let executed = Contract::new(committee.clone(), fixture.network.ledger_keys.clone())
+    let executed = Contract::new(membership.clone(), fixture.network.ledger_keys.clone())
         .execute_block(0, proofs.into());
     assert_eq!(executed.block.transactions.len(), 1);
     assert_eq!((executed.view.get_account(PAYEE).rewarded, executed.view.forfeited), (100, 900));
@@ -133,13 +133,14 @@ fn shrunk_totals_are_rejected_in_a_checkpoint_and_slash_as_a_proof() {
 #[test]
 fn conflicting_certificates_slash_all_who_signed_both_and_stop_payouts() {
     let mut fixture = Fixture::new(7);
-    let cut = fixture.create_cut(&[(ACCOMPLICE, fixture.network.committee.ledger_payee(), 500)]);
+    let cut =
+        fixture.create_cut(&[(ACCOMPLICE, fixture.network.membership.config.ledger_payee(), 500)]);
     fixture.submit_transaction(ENDORSER, Transaction::CloseAccount).unwrap();
     fixture.assert_applied(ACCOMPLICE, fixture.create_checkpoint(&cut));
-    let (left, right) = ([0, 1, 2, 3, 4].map(MemberId), [2, 3, 4, 5, 6].map(MemberId));
+    let (left, right) = ([0, 1, 2, 3, 4].map(AccountId), [2, 3, 4, 5, 6].map(AccountId));
     let proof = fixture.create_conflicting_certificates([&left, &right]);
     fixture.assert_applied(PAYEE, proof.clone());
-    fixture.assert_redundant(MemberId(5), proof);
+    fixture.assert_redundant(AccountId(5), proof);
     fixture.produce_blocks(2 * CLOSING_WINDOW);
     assert_eq!(list_slashed_members(&fixture), [0, 2, 3, 4]);
     assert_eq!(fixture.get_account(PAYEE).rewarded, 400);

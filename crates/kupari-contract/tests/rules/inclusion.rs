@@ -6,18 +6,18 @@ use kupari_contract::{AdmissionError, Limits, MAX_BLOCK_BYTES};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{CutEntry, Digest, MemberId, Totals};
+use kupari_types::{AccountId, CutEntry, Digest, Totals};
 
 use crate::fixture::*;
 
-const MEMBER_COUNT: u16 = 300;
-const SPAMMER_COUNT: u16 = 99;
+const MEMBER_COUNT: u32 = 300;
+const SPAMMER_COUNT: u32 = 99;
 
 /// Returns the largest checkpoint that has the shape of a valid one. Each `variant` differs.
 fn create_largest_checkpoint(fixture: &Fixture, template: &CutEntry, variant: u64) -> Transaction {
-    let committee = &fixture.network.committee;
-    let mut totals = Totals::new(committee);
-    for payee in committee.members().chain([committee.ledger_payee()]) {
+    let membership = &fixture.network.membership;
+    let mut totals = Totals::new(membership);
+    for payee in membership.registry.accounts().chain([membership.config.ledger_payee()]) {
         totals.add(payee, u64::MAX).unwrap();
     }
     let totals = Arc::new(totals);
@@ -25,26 +25,27 @@ fn create_largest_checkpoint(fixture: &Fixture, template: &CutEntry, variant: u6
         let mut head = (*template.head).clone();
         (head.certified.header.payer, head.certified.header.index) = (payer, 1_000 + variant);
         head.certified.proof.siblings = vec![Digest::default(); 16];
-        Arc::make_mut(&mut head.certified.certificate).signers = committee.members().collect();
+        Arc::make_mut(&mut head.certified.certificate).signers =
+            membership.registry.accounts().collect();
         CutEntry { head: Arc::new(head), totals: totals.clone() }
     };
-    let entries: Vec<_> = committee.members().map(create_entry).collect();
+    let entries: Vec<_> = membership.registry.accounts().map(create_entry).collect();
     Transaction::SubmitCheckpoint { entries, locks: Vec::new() }
 }
 
 #[test]
 fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
-    let mut fixture = Fixture::new(MEMBER_COUNT.into());
-    let honest = MemberId(MEMBER_COUNT - 1);
+    let mut fixture = Fixture::new(MEMBER_COUNT as usize);
+    let honest = AccountId(MEMBER_COUNT - 1);
     let cut = fixture.create_cut(&[(PAYER, honest, 5)]);
     let template = cut.get_entry(PAYER).unwrap();
     for variant in 0..2 {
         let spam = create_largest_checkpoint(&fixture, &template, variant);
-        for spammer in (0..SPAMMER_COUNT).map(MemberId) {
+        for spammer in (0..SPAMMER_COUNT).map(AccountId) {
             fixture.submit_transaction(spammer, spam.clone()).unwrap();
         }
     }
-    for spammer in (1..SPAMMER_COUNT).map(MemberId) {
+    for spammer in (1..SPAMMER_COUNT).map(AccountId) {
         fixture.submit_transaction(spammer, fixture.create_double_spend(spammer, 0)).unwrap();
     }
     let largest = create_largest_checkpoint(&fixture, &template, 0);
@@ -60,24 +61,24 @@ fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
     });
     assert_eq!(block_count, Some(Limits::new(300).get_inclusion_bound(99)));
     // Every spammer has had a turn, so a member that has not goes first.
-    fixture.assert_applied(MemberId(200), fixture.create_checkpoint(&cut));
+    fixture.assert_applied(AccountId(200), fixture.create_checkpoint(&cut));
 }
 
 #[test]
 fn full_queue_makes_room_for_a_member_whose_turn_is_earlier() {
-    let mut fixture = Fixture::new(MEMBER_COUNT.into());
+    let mut fixture = Fixture::new(MEMBER_COUNT as usize);
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 5)]);
     let mut admitted_count = 0;
     for variant in 1..=3 {
         let spam = fixture.create_checkpoint(&fixture.create_cut(&[(PAYEE, PAYER, variant)]));
-        for spammer in (0..MEMBER_COUNT - 1).map(MemberId) {
+        for spammer in (0..MEMBER_COUNT - 1).map(AccountId) {
             admitted_count +=
                 usize::from(fixture.submit_transaction(spammer, spam.clone()).is_ok());
         }
     }
     assert_eq!(admitted_count, Limits::new(300).max_queued_checkpoints);
     fixture
-        .submit_transaction(MemberId(MEMBER_COUNT - 1), fixture.create_checkpoint(&cut))
+        .submit_transaction(AccountId(MEMBER_COUNT - 1), fixture.create_checkpoint(&cut))
         .unwrap();
     assert_eq!(fixture.produce_block().statuses.len(), admitted_count);
     assert_eq!(fixture.get_account(PAYER).accepted_outflow, 5);
@@ -85,16 +86,16 @@ fn full_queue_makes_room_for_a_member_whose_turn_is_earlier() {
 
 #[test]
 fn all_members_close_and_challenge_at_once_and_are_paid() {
-    let mut fixture = Fixture::new(MEMBER_COUNT.into());
+    let mut fixture = Fixture::new(MEMBER_COUNT as usize);
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 5)]);
-    for member in fixture.network.committee.members() {
-        let proof = fixture.create_double_spend(MemberId(member.0 % SPAMMER_COUNT), 0);
+    for member in fixture.network.membership.registry.accounts() {
+        let proof = fixture.create_double_spend(AccountId(member.0 % SPAMMER_COUNT), 0);
         for transaction in [Transaction::CloseAccount, proof, fixture.create_checkpoint(&cut)] {
             fixture.submit_transaction(member, transaction).unwrap();
         }
     }
     let block = fixture.produce_block().block;
-    assert_eq!(block.transactions.len(), usize::from(MEMBER_COUNT) + 1);
+    assert_eq!(block.transactions.len(), (MEMBER_COUNT as usize) + 1);
     assert!(get_encoded_size(&block) < MAX_BLOCK_BYTES);
     fixture.produce_blocks(CLOSING_WINDOW);
     let accounts = &fixture.ledger.view().accounts;
@@ -109,21 +110,21 @@ fn all_members_close_and_challenge_at_once_and_are_paid() {
 /// The spammers fill every lane before the honest members submit, and seal their own chains too.
 #[test]
 fn seal_finishes_within_three_blocks_while_99_members_spam() {
-    let mut fixture = Fixture::new(MEMBER_COUNT.into());
-    let payer = MemberId(MEMBER_COUNT - 1);
+    let mut fixture = Fixture::new(MEMBER_COUNT as usize);
+    let payer = AccountId(MEMBER_COUNT - 1);
     let cut = fixture.create_cut(&[(payer, PAYEE, 5)]);
     let lock = Arc::new(fixture.network.create_batch(&cut, payer, &[(PAYEE, 1); 500]));
     let head = cut.get_entry(payer).unwrap();
     let large_checkpoint = create_largest_checkpoint(&fixture, &head, 0);
     let locks = Transaction::SubmitLocks { payer, head: Some(head), batches: vec![lock] };
-    let honest_members = || (SPAMMER_COUNT..MEMBER_COUNT - 1).map(MemberId).collect();
+    let honest_members = || (SPAMMER_COUNT..MEMBER_COUNT - 1).map(AccountId).collect();
     let steps: [(Vec<_>, _); 3] = [
         (vec![payer], Transaction::RequestSeal { generation: 0 }),
         (honest_members(), locks),
         (honest_members(), Transaction::ReportSeals(vec![(payer, 1)])),
     ];
     for (senders, transaction) in steps {
-        for spammer in (0..SPAMMER_COUNT).map(MemberId) {
+        for spammer in (0..SPAMMER_COUNT).map(AccountId) {
             let batches = (1..=12).map(|count| {
                 fixture.network.create_batch(&cut, spammer, &vec![(PAYEE, 1); 100 * count])
             });

@@ -6,69 +6,69 @@ use std::sync::Arc;
 use kupari_contract::{AuthenticatedTransaction, Contract};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{LedgerView, Transaction};
-use kupari_types::{Batch, Cut, Digest, MemberId};
+use kupari_types::{AccountId, Batch, Cut, Digest};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 use crate::fixture::*;
 
-const MEMBER_COUNT: u16 = 4;
-const QUORUM: [MemberId; 3] = [PAYEE, ACCOMPLICE, ENDORSER];
+const MEMBER_COUNT: u32 = 4;
+const QUORUM: [AccountId; 3] = [PAYEE, ACCOMPLICE, ENDORSER];
 
 #[derive(Clone, Debug)]
 enum Step {
     /// A quorum endorses a payment by its rules, with a view that is `view_age` blocks old.
     /// The certificate stays hidden.
     Endorse {
-        payer: MemberId,
-        payee: MemberId,
+        payer: AccountId,
+        payee: AccountId,
         percent: u64,
         view_age: usize,
     },
     /// The members apply the hidden certificate of a payer.
-    Reveal(MemberId),
+    Reveal(AccountId),
     /// Submits the payers in `mask` of some earlier cut.
     SubmitEntries {
-        sender: MemberId,
+        sender: AccountId,
         cut: Index,
         mask: u8,
     },
     /// A payer posts a header of its own as a lock.
     SubmitLock {
-        payer: MemberId,
+        payer: AccountId,
         index_offset: u64,
         amount: u64,
     },
     Deposit {
-        sender: MemberId,
+        sender: AccountId,
         id: u8,
         amount: u64,
     },
-    Close(MemberId),
+    Close(AccountId),
     ReportDoubleSpend {
-        sender: MemberId,
-        payer: MemberId,
+        sender: AccountId,
+        payer: AccountId,
     },
     ProduceBlocks(u64),
     Restart,
     /// More than f Byzantine members certify any payment after any earlier cut.
     CertifyFork {
         cut: Index,
-        payer: MemberId,
-        payee: MemberId,
+        payer: AccountId,
+        payee: AccountId,
         amount: u64,
     },
-    ReportConflictingCertificates(MemberId),
+    ReportConflictingCertificates(AccountId),
 }
 
-fn generate_member() -> impl Strategy<Value = MemberId> {
-    (0..MEMBER_COUNT).prop_map(MemberId)
+fn generate_member() -> impl Strategy<Value = AccountId> {
+    (0..MEMBER_COUNT).prop_map(AccountId)
 }
 
 /// Includes the ledger, for withdrawals.
-fn generate_payee() -> impl Strategy<Value = MemberId> {
-    (0..=MEMBER_COUNT).prop_map(MemberId)
+fn generate_payee() -> impl Strategy<Value = AccountId> {
+    (0..=MEMBER_COUNT).prop_map(AccountId)
 }
 
 /// Returns the steps that at most f Byzantine members can cause.
@@ -116,17 +116,17 @@ struct Model {
 
 impl Model {
     fn run_steps(steps: Vec<Step>) -> Self {
-        let fixture = Fixture::new(MEMBER_COUNT.into());
+        let fixture = Fixture::new(MEMBER_COUNT as usize);
         let mut public = fixture.create_cut(&[]);
-        for payer in fixture.network.committee.members() {
+        for payer in fixture.network.membership.registry.accounts() {
             fixture.network.pay(&mut public, payer, &[]);
         }
         let mut model = Self {
-            hidden: vec![None; MEMBER_COUNT.into()],
+            hidden: vec![None; MEMBER_COUNT as usize],
             cuts: vec![public.clone()],
             views: vec![fixture.ledger.view().clone()],
             replica: Contract::new(
-                fixture.network.committee.clone(),
+                fixture.network.membership.clone(),
                 fixture.network.ledger_keys.clone(),
             ),
             public,
@@ -150,8 +150,12 @@ impl Model {
                 return self.cuts.push(fork);
             }
             Step::SubmitEntries { sender, cut, mask } => {
-                let payers =
-                    fixture.network.committee.members().filter(|payer| mask >> payer.0 & 1 == 1);
+                let payers = fixture
+                    .network
+                    .membership
+                    .registry
+                    .accounts()
+                    .filter(|payer| mask >> payer.0 & 1 == 1);
                 let entries =
                     payers.filter_map(|payer| cut.get(&self.cuts).get_entry(payer)).collect();
                 (sender, Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
@@ -165,7 +169,7 @@ impl Model {
             }
             Step::Deposit { sender, id, amount } => {
                 let credit = create_credit(id.into(), sender, amount / 2 * u64::from(id));
-                self.fixture.submit_transaction(MemberId::ISSUER, credit).unwrap();
+                self.fixture.submit_transaction(AccountId::ISSUER, credit).unwrap();
                 (sender, Transaction::Deposit { id: Digest([id; 32]), amount })
             }
             Step::Close(sender) => (sender, Transaction::CloseAccount),
@@ -181,19 +185,25 @@ impl Model {
         let _ = self.fixture.submit_transaction(sender, transaction);
     }
 
-    fn endorse_payment(&mut self, payer: MemberId, payee: MemberId, percent: u64, view_age: usize) {
+    fn endorse_payment(
+        &mut self,
+        payer: AccountId,
+        payee: AccountId,
+        percent: u64,
+        view_age: usize,
+    ) {
         let account = self.views[self.views.len().saturating_sub(view_age + 1)].get_account(payer);
         let limit = account.compute_outflow_limit(self.public.get_inflow(payer));
         let amount = limit.saturating_sub(self.public.get_outflow(payer)) as u64 * percent / 100;
         // No honest member endorses a payment to its own payer, so that becomes a withdrawal.
-        let payee = if payee == payer { MemberId(MEMBER_COUNT) } else { payee };
+        let payee = if payee == payer { AccountId(MEMBER_COUNT) } else { payee };
         if amount > 0 && self.hidden[payer.index()].is_none() {
             let batch = self.fixture.network.create_batch(&self.public, payer, &[(payee, amount)]);
             self.hidden[payer.index()] = Some(batch).filter(|_| account.generation == 0);
         }
     }
 
-    fn reveal_certificate(&mut self, payer: MemberId) {
+    fn reveal_certificate(&mut self, payer: AccountId) {
         if let Some(batch) = self.hidden[payer.index()].take() {
             self.fixture.apply_batch(&mut self.public, &batch, &QUORUM);
             self.cuts.push(self.public.clone());
@@ -227,12 +237,12 @@ impl Model {
             }
         }
         let executed = self.fixture.produce_block();
-        let committee = &self.fixture.network.committee;
+        let membership = &self.fixture.network.membership;
         let transactions = (executed.block.transactions.into_iter())
-            .map(|signed| AuthenticatedTransaction::new(committee, signed).unwrap());
+            .map(|signed| AuthenticatedTransaction::new(membership, signed).unwrap());
         let state = decode(&encode(self.replica.state())).unwrap();
         self.replica = Contract::from_state(
-            committee.clone(),
+            membership.clone(),
             self.fixture.network.ledger_keys.clone(),
             state,
             self.replica.transfers().into(),
@@ -271,7 +281,7 @@ proptest! {
     ) {
         let mut model = Model::run_steps(steps);
         model.run_step(Step::ProduceBlocks(CLOSING_WINDOW + 2 * CHALLENGE_WINDOW));
-        let members = || (0..MEMBER_COUNT).map(MemberId);
+        let members = || (0..MEMBER_COUNT).map(AccountId);
         members().for_each(|payer| model.reveal_certificate(payer));
         let Model { mut fixture, public, .. } = model;
         fixture.settle_cut(&public);
@@ -293,13 +303,13 @@ proptest! {
             .prop_flat_map(|schedule| (Just(schedule.clone()), Just(schedule).prop_shuffle())),
     ) {
         // Each checkpoint holds one payer's chain up to some point, so no cut contains all others.
-        let builder = Fixture::new(MEMBER_COUNT.into());
+        let builder = Fixture::new(MEMBER_COUNT as usize);
         let mut cuts = vec![builder.create_cut(&[])];
         for payment in payments {
             cuts.push(builder.extend_cut(&cuts[cuts.len() - 1], &[payment]));
         }
         let [left, right] = [schedule.0, schedule.1].map(|schedule| {
-            let mut fixture = Fixture::new(MEMBER_COUNT.into());
+            let mut fixture = Fixture::new(MEMBER_COUNT as usize);
             for (cut, payer, block_count) in schedule {
                 let entries = cut.get(&cuts).get_entry(payer).into_iter().collect();
                 fixture.execute_transaction(payer, Transaction::SubmitCheckpoint { entries, locks: vec![] });

@@ -2,11 +2,11 @@
 
 use kupari_contract::{Contract, HeadPool, IncompleteCut, MemoryLedger};
 use kupari_types::ledger::{BlockId, LedgerView, Transaction};
-use kupari_types::{Cut, MemberId};
+use kupari_types::{AccountId, Cut};
 
 use crate::fixture::*;
 
-const ALL_MEMBERS: [MemberId; 4] = [PAYER, PAYEE, ACCOMPLICE, ENDORSER];
+const ALL_MEMBERS: [AccountId; 4] = [PAYER, PAYEE, ACCOMPLICE, ENDORSER];
 
 /// Replaces the ledger of `fixture` by one that continues `view`, and produces its first block.
 fn restore_ledger(
@@ -14,17 +14,17 @@ fn restore_ledger(
     view: &LedgerView,
     cuts: &[&Cut],
 ) -> Result<(), IncompleteCut> {
-    let committee = fixture.network.committee.clone();
-    let mut heads = HeadPool::new(committee.clone());
+    let membership = fixture.network.membership.clone();
+    let mut heads = HeadPool::new(membership.clone());
     for cut in cuts {
-        for entry in committee.members().filter_map(|payer| cut.get_entry(payer)) {
+        for entry in membership.registry.accounts().filter_map(|payer| cut.get_entry(payer)) {
             heads.insert_entry(&entry).unwrap();
         }
     }
     let mut contract =
         Contract::rebuild(fixture.network.ledger_keys.clone(), view, &heads, Vec::new())?;
     contract.start_restore(view.lineage.get_restore_epoch() + 1);
-    fixture.ledger = MemoryLedger::from_contract(committee, contract);
+    fixture.ledger = MemoryLedger::from_contract(membership, contract);
     assert!(fixture.produce_block().view.may_follow(view));
     Ok(())
 }
@@ -47,7 +47,7 @@ fn report_seal(fixture: &mut Fixture, generation: u32) {
     submit_reports(fixture, generation, &[PAYEE, ACCOMPLICE, ENDORSER]);
 }
 
-fn submit_reports(fixture: &mut Fixture, generation: u32, reporters: &[MemberId]) {
+fn submit_reports(fixture: &mut Fixture, generation: u32, reporters: &[AccountId]) {
     for &member in reporters {
         let report = Transaction::ReportSeals(vec![(PAYER, generation)]);
         fixture.submit_transaction(member, report).unwrap();
@@ -58,17 +58,17 @@ fn submit_reports(fixture: &mut Fixture, generation: u32, reporters: &[MemberId]
 #[test]
 fn rebuilt_contract_repeats_no_withdrawal_deposit_or_credit() {
     let mut fixture = Fixture::new(4);
-    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 70));
+    fixture.assert_applied(AccountId::ISSUER, create_credit(1, PAYER, 70));
     fixture.assert_applied(PAYER, create_deposit(1, 20));
     let old_cut = fixture.create_cut(&[(PAYEE, PAYER, 100)]);
-    let withdrawal = (PAYER, fixture.network.committee.ledger_payee(), 300);
+    let withdrawal = (PAYER, fixture.network.membership.config.ledger_payee(), 300);
     let cut = fixture.extend_cut(&old_cut, &[withdrawal]);
     fixture.settle_cut(&cut);
     let accounts = fixture.ledger.view().accounts.clone();
 
     assert_eq!(restore_latest_view(&mut fixture, &[&old_cut]), Err(IncompleteCut(PAYER)));
     restore_latest_view(&mut fixture, &[&cut, &old_cut]).unwrap();
-    fixture.assert_redundant(MemberId::ISSUER, create_credit(1, PAYER, 70));
+    fixture.assert_redundant(AccountId::ISSUER, create_credit(1, PAYER, 70));
     fixture.assert_redundant(PAYER, create_deposit(1, 20));
     fixture.settle_cut(&cut);
     assert_eq!(fixture.ledger.view().accounts, accounts);

@@ -2,12 +2,12 @@
 
 use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
 use kupari_types::{
-    Batch, Cut, CutEntry, Digest, Header, HeaderBody, MemberId, PaymentList, RemittanceLayout,
+    AccountId, Batch, Cut, CutEntry, Digest, Header, HeaderBody, PaymentList, RemittanceLayout,
 };
 
 use crate::fixture::*;
 
-const QUORUM: [MemberId; 3] = [PAYEE, ACCOMPLICE, ENDORSER];
+const QUORUM: [AccountId; 3] = [PAYEE, ACCOMPLICE, ENDORSER];
 
 /// Returns a ledger that has accepted a payment of 100 by `PAYER` and is sealing its chain.
 fn start_seal() -> (Fixture, Cut) {
@@ -29,7 +29,7 @@ fn finish_seal(fixture: &mut Fixture) {
 }
 
 /// Returns one batch of `PAYER` per payment above `cut`, and the cut with their certificates.
-fn create_chain(fixture: &Fixture, cut: &Cut, payments: &[(MemberId, u64)]) -> (Vec<Batch>, Cut) {
+fn create_chain(fixture: &Fixture, cut: &Cut, payments: &[(AccountId, u64)]) -> (Vec<Batch>, Cut) {
     let mut cut = cut.clone();
     let batches = payments.iter().map(|&payment| fixture.network.pay(&mut cut, PAYER, &[payment]));
     (batches.collect(), cut)

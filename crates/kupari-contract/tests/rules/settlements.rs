@@ -1,13 +1,13 @@
 //! When a numbered settlement happens.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::fixture::*;
 
 #[test]
 fn deposit_without_any_payment_gets_a_settlement() {
     let mut fixture = Fixture::new(4);
-    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 50));
+    fixture.assert_applied(AccountId::ISSUER, create_credit(1, PAYER, 50));
     fixture.assert_applied(PAYER, create_deposit(1, 50));
     fixture.produce_blocks(CHALLENGE_WINDOW - 1);
     let matured = fixture.produce_block().matured.unwrap();
@@ -33,11 +33,11 @@ fn settlement_time_does_not_decrease_when_the_block_time_is_corrected() {
 /// Returns a fixture whose quota grows by one settlement per 15 blocks.
 fn create_fixture_with_long_interval() -> Fixture {
     let mut fixture = Fixture::new(4);
-    let mut genesis = fixture.network.committee.genesis().clone();
+    let mut genesis = fixture.network.membership.config.genesis().clone();
     genesis.parameters.settlement_interval_ms = 120 * genesis.parameters.block_interval_ms;
-    fixture.network.committee = kupari_types::Committee::new(genesis).unwrap().into();
+    fixture.network.membership = kupari_types::Membership::new(genesis).unwrap().into();
     fixture.ledger = kupari_contract::MemoryLedger::new(
-        fixture.network.committee.clone(),
+        fixture.network.membership.clone(),
         fixture.network.ledger_keys.clone(),
     );
     fixture
@@ -51,7 +51,7 @@ fn checkpoint_matures_by_the_computed_height_with_and_without_quota() {
         fixture.network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);
         fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
         let (parameters, view) =
-            (fixture.network.committee.genesis().parameters, fixture.ledger.view());
+            (fixture.network.membership.config.genesis().parameters, fixture.ledger.view());
         maturity_heights.push(kupari_contract::compute_max_maturity_height(&parameters, view));
         let due_count = maturity_heights.iter().filter(|&&height| height <= view.height).count();
         assert!(

@@ -1,12 +1,12 @@
 //! Wallets, the issuer, and what a coalition can take out.
 
 use kupari_contract::AdmissionError;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::{AccountView, SignedTransaction, Transaction};
 
 use crate::fixture::*;
 
-const ISSUER: MemberId = MemberId::ISSUER;
+const ISSUER: AccountId = AccountId::ISSUER;
 
 #[test]
 fn deposit_takes_from_the_wallet_and_withdrawal_and_closing_return_to_it() {
@@ -18,7 +18,7 @@ fn deposit_takes_from_the_wallet_and_withdrawal_and_closing_return_to_it() {
     fixture.assert_applied(PAYER, create_deposit(1, 50));
     fixture.assert_rejected(PAYER, create_deposit(2, 21), "the wallet has only 20");
 
-    let withdrawal = (PAYER, fixture.network.committee.ledger_payee(), 300);
+    let withdrawal = (PAYER, fixture.network.membership.config.ledger_payee(), 300);
     fixture.settle_cut(&fixture.create_cut(&[withdrawal]));
     assert_eq!(fixture.get_account(PAYER).wallet, 320);
     fixture.assert_applied(PAYER, Transaction::CloseAccount);
@@ -39,17 +39,17 @@ fn credit_id_is_unique_across_members_and_deposit_id_is_not() {
 #[test]
 fn only_the_issuer_credits_and_it_does_nothing_else() {
     let mut fixture = Fixture::new(4);
-    let (committee, payer_keys) = (&fixture.network.committee, fixture.network.keys[0].as_ref());
+    let (membership, payer_keys) = (&fixture.network.membership, fixture.network.keys[0].as_ref());
     let credit = create_credit(1, PAYER, 5);
     let cases = [
         (fixture.sign_transaction(PAYER, credit.clone()), AdmissionError::NotIssuer),
         (
-            SignedTransaction::sign(committee, ISSUER, payer_keys, 0, credit),
+            SignedTransaction::sign(membership, ISSUER, payer_keys, 0, credit),
             AdmissionError::NotIssuer,
         ),
         (
-            fixture.sign_transaction(ISSUER, create_credit(1, MemberId(4), 5)),
-            AdmissionError::UnknownMember(MemberId(4)),
+            fixture.sign_transaction(ISSUER, create_credit(1, AccountId(4), 5)),
+            AdmissionError::UnknownMember(AccountId(4)),
         ),
         (
             fixture.sign_transaction(ISSUER, Transaction::CloseAccount),
@@ -117,12 +117,12 @@ fn transfer_is_a_repeat_if_any_spelling_of_its_id_is_used() {
         ids: ids.map(create_id),
         amount: 20,
     };
-    fixture.assert_applied(MemberId::ISSUER, create_credit(3, PAYER, 20));
-    fixture.assert_redundant(MemberId::ISSUER, create_transfer(Some(PAYER), [1, 2, 3]));
-    fixture.assert_rejected(MemberId::ISSUER, create_transfer(Some(PAYEE), [1, 2, 3]), "already");
+    fixture.assert_applied(AccountId::ISSUER, create_credit(3, PAYER, 20));
+    fixture.assert_redundant(AccountId::ISSUER, create_transfer(Some(PAYER), [1, 2, 3]));
+    fixture.assert_rejected(AccountId::ISSUER, create_transfer(Some(PAYEE), [1, 2, 3]), "already");
     assert!(fixture.submit_transaction(PAYER, create_transfer(Some(PAYER), [4, 5, 6])).is_err());
     assert!(
-        fixture.submit_transaction(MemberId::ISSUER, create_transfer(None, [4, 5, 6])).is_err()
+        fixture.submit_transaction(AccountId::ISSUER, create_transfer(None, [4, 5, 6])).is_err()
     );
     fixture.assert_applied(PAYER, create_transfer(None, [1, 2, 3]));
     fixture.assert_redundant(PAYER, create_transfer(None, [1, 4, 3]));

@@ -108,7 +108,7 @@ async fn record_availability(session: &Session) -> anyhow::Result<Vec<u16>> {
             impaired.push(member);
         }
     }
-    let has_quorum = available.len() >= devnet.committee().quorum_size();
+    let has_quorum = available.len() >= devnet.membership().committee.quorum_size();
     for (history, member) in session.lock_history().members.iter_mut().zip(0..) {
         history.is_available = has_quorum && available.contains(&member);
     }
@@ -161,7 +161,7 @@ async fn settle_payments(session: &Session, members: &[u16]) {
         let outcomes = Outcomes::new(&history);
         (0..history.members.len()).map(|member| outcomes.get_expected_balance(member)).collect()
     };
-    let parameters = session.devnet.committee().genesis().parameters;
+    let parameters = session.devnet.membership().config.genesis().parameters;
     let block_interval = Duration::from_millis(parameters.block_interval_ms);
     let window = block_interval * parameters.challenge_window_blocks as u32;
     tracing::info!("settling, which takes about {:?}", window + block_interval);

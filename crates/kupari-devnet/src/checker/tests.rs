@@ -30,9 +30,9 @@ fn create_history() -> History {
     });
     let references = References::Generated { byte_count: 16 };
     let workload = Arc::new(Workload { payments: payments.collect(), references });
-    let committee = TestNetwork::new(3, DEPOSIT).committee;
+    let membership = TestNetwork::new(3, DEPOSIT).membership;
     let initial_accounts =
-        AccountList::from_view(&committee, &LedgerView::from_genesis(&committee));
+        AccountList::from_view(&membership, &LedgerView::from_genesis(&membership));
     let member = MemberHistory {
         initial_balance: Some(DEPOSIT.into()),
         is_available: true,
@@ -308,9 +308,9 @@ fn history_of_an_hour_at_peak_load_is_checked() {
         balances[usize::from(payer)] -= u128::from(amount);
         balances[usize::from(payee)] += u128::from(amount);
     }
-    let committee = TestNetwork::new(MEMBER_COUNT, HOUR_DEPOSIT).committee;
+    let membership = TestNetwork::new(MEMBER_COUNT, HOUR_DEPOSIT).membership;
     let initial_accounts =
-        AccountList::from_view(&committee, &LedgerView::from_genesis(&committee));
+        AccountList::from_view(&membership, &LedgerView::from_genesis(&membership));
     let mut final_accounts = initial_accounts.clone();
     for ((member, account), balance) in
         members.iter_mut().zip(&mut final_accounts.data).zip(balances)

@@ -18,7 +18,7 @@ use kupari_files::{
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
 use kupari_types::crypto::SecretKeys;
-use kupari_types::{Committee, Genesis};
+use kupari_types::{Genesis, Membership};
 use serde::Serialize;
 
 use super::manifest::{MANIFEST_FILE, Manifest, Member, Server};
@@ -58,8 +58,8 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
     };
     let (mut genesis, address_book) = assemble_network(terms, registrations)?;
     genesis.confirm(&ledger_keys);
-    let committee = Committee::from_verified_keys(genesis)?;
-    members.iter().try_for_each(|member| creator.write_stamps(member, &committee))?;
+    let membership = Membership::from_verified_keys(genesis)?;
+    members.iter().try_for_each(|member| creator.write_stamps(member, &membership))?;
 
     let manifest = Manifest {
         ledger,
@@ -77,7 +77,7 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
         let directory = options.resolve_directory(root, host);
         create_private_directory(&directory)?;
         write_json(&directory.join(ADDRESS_BOOK_FILE), &address_book)?;
-        write_json(&directory.join(GENESIS_FILE), committee.genesis())?;
+        write_json(&directory.join(GENESIS_FILE), membership.config.genesis())?;
         write_private_json(&directory.join(MANIFEST_FILE), manifest)
     };
     for host in options.layout.iter().flat_map(Layout::list_hosts) {
@@ -274,12 +274,14 @@ impl Creator<'_> {
 
     /// Spares the nodes that share a machine with many others from verifying the genesis keys
     /// again: that takes each node 1.5 ms per member. Other nodes verify them, as a firm's do.
-    fn write_stamps(&self, member: &Member, committee: &Committee) -> anyhow::Result<()> {
+    fn write_stamps(&self, member: &Member, membership: &Membership) -> anyhow::Result<()> {
         if self.options.layout.is_some() && !self.options.external_members.contains(&member.index) {
             return Ok(());
         }
-        let stamp =
-            NetworkStamp { network_id: *committee.network_id(), replica_count: member.nodes.len() };
+        let stamp = NetworkStamp {
+            network_id: *membership.config.network_id(),
+            replica_count: member.nodes.len(),
+        };
         let mut nodes = member.nodes.iter();
         nodes.try_for_each(|node| {
             stamp.write_to(&self.get_directory(node).join(&node.data_directory))

@@ -9,7 +9,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use kupari_types::ledger::Credential;
-use kupari_types::{Committee, Digest, Domain, MemberId};
+use kupari_types::{AccountId, Digest, Domain, Membership};
 use tokio::time::Instant;
 
 use super::capacity::Allocation;
@@ -28,10 +28,10 @@ pub(super) enum Channel {
 
 /// The member that sent an authorized request, if one did. It is an extension of the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Reader(pub Option<MemberId>);
+pub(super) struct Reader(pub Option<AccountId>);
 
 pub(crate) struct AccessControl {
-    pub(super) committee: Arc<Committee>,
+    pub(super) membership: Arc<Membership>,
     allows_plaintext: bool,
     /// Makes challenges unpredictable, so that no credential can be signed ahead of time.
     secret: [u8; 32],
@@ -39,12 +39,12 @@ pub(crate) struct AccessControl {
 }
 
 impl AccessControl {
-    pub(crate) fn new(committee: Arc<Committee>, allows_plaintext: bool) -> Self {
-        Self { committee, allows_plaintext, secret: rand::random(), start: Instant::now() }
+    pub(crate) fn new(membership: Arc<Membership>, allows_plaintext: bool) -> Self {
+        Self { membership, allows_plaintext, secret: rand::random(), start: Instant::now() }
     }
 
     /// Returns the member of `reader`, or asks for a member's credential.
-    pub(super) fn require_member(&self, Reader(member): Reader) -> Result<MemberId, ApiError> {
+    pub(super) fn require_member(&self, Reader(member): Reader) -> Result<AccountId, ApiError> {
         member.ok_or_else(|| self.create_challenge())
     }
 
@@ -53,7 +53,7 @@ impl AccessControl {
         let credential = header.and_then(|header| Credential::parse(header.to_str().ok()?));
         let reader = credential.and_then(|credential| self.find_reader(&credential));
         let is_confidential = request.extensions().get() == Some(&Channel::Confidential);
-        if self.committee.genesis().is_devnet() {
+        if self.membership.config.genesis().is_devnet() {
             Ok(reader.unwrap_or(Reader(None)))
         } else if is_confidential || self.allows_plaintext {
             reader.ok_or_else(|| self.create_challenge())
@@ -64,18 +64,18 @@ impl AccessControl {
 
     /// Looks the key up at each request, so a credential ends when its key is replaced.
     fn find_reader(&self, credential: &Credential) -> Option<Reader> {
-        let (genesis, key) = (self.committee.genesis(), credential.key);
-        let has_key = |member: &MemberId| genesis.members[member.index()].signing_key == key;
-        let member = self.committee.members().find(has_key);
+        let (genesis, key) = (self.membership.config.genesis(), credential.key);
+        let has_key = |member: &AccountId| genesis.members[member.index()].signing_key == key;
+        let member = self.membership.registry.accounts().find(has_key);
         let is_known =
             member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
         let is_recent =
             [0, 1].map(|age| self.compute_challenge(age)).contains(&credential.challenge);
-        (is_known && is_recent && credential.verify(&self.committee)).then_some(Reader(member))
+        (is_known && is_recent && credential.verify(&self.membership)).then_some(Reader(member))
     }
 
     fn create_challenge(&self) -> ApiError {
-        let network_id = *self.committee.network_id();
+        let network_id = *self.membership.config.network_id();
         ApiError::Unauthorized { network_id, challenge: self.compute_challenge(0) }
     }
 
@@ -128,19 +128,19 @@ mod tests {
     #[test]
     fn read_needs_a_recent_credential_of_a_known_key_on_a_confidential_channel() {
         let network = TestNetwork::new(4, 100);
-        let mut access = AccessControl::new(network.committee.clone(), false);
+        let mut access = AccessControl::new(network.membership.clone(), false);
         let challenge = Credential::format_challenge(&access.compute_challenge(0));
-        let sign = |committee: &Committee, keys: &SecretKeys| {
-            Credential::sign_challenge(committee, keys, &challenge).unwrap()
+        let sign = |membership: &Membership, keys: &SecretKeys| {
+            Credential::sign_challenge(membership, keys, &challenge).unwrap()
         };
-        let credential = sign(&network.committee, &network.keys[2]);
+        let credential = sign(&network.membership, &network.keys[2]);
         let request = create_request(Channel::Confidential, credential);
-        assert_eq!(access.authorize_request(&request).unwrap(), Reader(Some(MemberId(2))));
+        assert_eq!(access.authorize_request(&request).unwrap(), Reader(Some(AccountId(2))));
 
-        let outsider = sign(&network.committee, &SecretKeys::from_seed(&[7; 32]));
+        let outsider = sign(&network.membership, &SecretKeys::from_seed(&[7; 32]));
         let mut forged = outsider;
         forged.key = credential.key;
-        let foreign = sign(&TestNetwork::new(4, 101).committee, &network.keys[2]);
+        let foreign = sign(&TestNetwork::new(4, 101).membership, &network.keys[2]);
         for credential in [outsider, forged, foreign] {
             let result =
                 access.authorize_request(&create_request(Channel::Confidential, credential));

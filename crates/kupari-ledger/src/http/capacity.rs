@@ -6,7 +6,7 @@
 use std::sync::{Mutex, MutexGuard};
 
 use kupari_pool::{Lease, Pool};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use tokio_util::sync::CancellationToken;
 
 /// Clones share the units.
@@ -56,7 +56,7 @@ impl Allocation {
     }
 
     /// Reserves the allocation if the share of `member` has room. It must not exceed `max_unit_count` later.
-    pub fn reserve_units(&self, member: MemberId, max_unit_count: usize) {
+    pub fn reserve_units(&self, member: AccountId, max_unit_count: usize) {
         let mut state = self.lock_state();
         if !state.is_reserved() {
             let pool = self.capacity.reservations.for_owner(member.0.into());
@@ -104,7 +104,7 @@ mod tests {
         let capacity = Capacity::new(8);
         let allocate = |member| {
             let allocation = capacity.allocate_units(1);
-            allocation.reserve_units(MemberId(member), 1);
+            allocation.reserve_units(AccountId(member), 1);
             allocation
         };
         let mut allocations = Vec::from_iter([1, 1, 1, 1, 1, 1, 0].map(allocate).map(Some));

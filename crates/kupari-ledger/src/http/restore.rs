@@ -10,7 +10,7 @@ use axum::{Extension, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{SignedCut, SignedTransaction, Transaction};
-use kupari_types::{Committee, CutEntry, MemberId};
+use kupari_types::{AccountId, CutEntry, Membership};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -53,7 +53,7 @@ async fn add_follower(
     body: Body,
 ) -> Result<(), ApiError> {
     let upload = Upload::new(&server.upload_memory, reader);
-    let query = read_query(&server.access.committee, upload, body).await?;
+    let query = read_query(&server.access.membership, upload, body).await?;
     let member = server.access.require_member(reader)?;
     let mut collector = server.collector.lock().await;
     Err(match collector.add_follower(member, query.after) {
@@ -69,7 +69,7 @@ async fn add_view(
     body: Body,
 ) -> Result<(), ApiError> {
     let upload = Upload::new(&server.upload_memory, reader);
-    let view = read_view(&server.access.committee, upload, body).await?;
+    let view = read_view(&server.access.membership, upload, body).await?;
     server.collector.lock().await.add_view(view);
     Err(ApiError::Restoring)
 }
@@ -80,8 +80,8 @@ async fn add_signed_cut(
     body: Body,
 ) -> Result<(), ApiError> {
     let member = server.access.require_member(reader)?;
-    let decode_cut = move |committee: &Committee, bytes: &[u8]| {
-        let (_, entries) = decode::<SignedCut>(bytes).ok()?.verify(committee)?;
+    let decode_cut = move |membership: &Membership, bytes: &[u8]| {
+        let (_, entries) = decode::<SignedCut>(bytes).ok()?.verify(membership)?;
         Some((member, entries))
     };
     server.add_cut(reader, body, CutSource::Ledger, decode_cut).await
@@ -92,9 +92,9 @@ async fn add_checkpoint(
     Extension(reader): Extension<Reader>,
     body: Body,
 ) -> Result<(), ApiError> {
-    let decode_cut = |committee: &Committee, bytes: &[u8]| {
+    let decode_cut = |membership: &Membership, bytes: &[u8]| {
         let signed = decode::<SignedTransaction>(bytes).ok()?;
-        AuthenticatedTransaction::new(committee, signed.clone()).ok()?;
+        AuthenticatedTransaction::new(membership, signed.clone()).ok()?;
         match (signed.sender()?, signed.transaction) {
             (member, Transaction::SubmitCheckpoint { entries, .. }) => Some((member, entries)),
             _ => None,
@@ -110,14 +110,16 @@ impl RestoreServer {
         reader: Reader,
         body: Body,
         source: CutSource,
-        decode_cut: impl FnOnce(&Committee, &[u8]) -> Option<(MemberId, Vec<CutEntry>)> + Send + 'static,
+        decode_cut: impl FnOnce(&Membership, &[u8]) -> Option<(AccountId, Vec<CutEntry>)>
+        + Send
+        + 'static,
     ) -> Result<(), ApiError> {
-        let committee = self.access.committee.clone();
-        let max_bytes = MAX_VIEW_BYTES + Limits::from_committee(&committee).max_transaction_bytes;
+        let membership = self.access.membership.clone();
+        let max_bytes = MAX_VIEW_BYTES + Limits::from_membership(&membership).max_transaction_bytes;
         let upload = Upload::new(&self.upload_memory, reader);
         let bytes = upload.read_body(body, max_bytes).await?;
         let mut collector = upload.run_until_evicted(self.collector.clone().lock_owned()).await?;
-        let verification = spawn_blocking(move || match decode_cut(&committee, &bytes) {
+        let verification = spawn_blocking(move || match decode_cut(&membership, &bytes) {
             Some((member, entries)) => collector.add_cut(member, source, &entries),
             None => Ok(()),
         });

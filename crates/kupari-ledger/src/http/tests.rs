@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::{Credential, SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -11,9 +11,9 @@ use tokio::net::{TcpListener, TcpStream};
 use super::*;
 use crate::producer::tests::TestMachines;
 
-const HONEST: MemberId = MemberId(0);
+const HONEST: AccountId = AccountId(0);
 /// An outsider, and a member.
-const FLOODERS: [Option<MemberId>; 2] = [None, Some(MemberId(1))];
+const FLOODERS: [Option<AccountId>; 2] = [None, Some(AccountId(1))];
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Ledger {
@@ -24,10 +24,10 @@ struct Ledger {
 impl Ledger {
     async fn start(max_connections: usize) -> Self {
         let machines = TestMachines::new();
-        let (committee, keys) = (&machines.network.committee, &machines.network.ledger_keys);
+        let (membership, keys) = (&machines.network.membership, &machines.network.ledger_keys);
         let producer =
             machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
-        let access = AccessControl::new(committee.clone(), false).into();
+        let access = AccessControl::new(membership.clone(), false).into();
         let router = create_router(access, producer.get_shared());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, tls) = (listener.local_addr().unwrap(), create_tls_acceptor(keys).unwrap());
@@ -36,15 +36,15 @@ impl Ledger {
     }
 
     /// Returns the header line that identifies `sender`, which is empty for an outsider.
-    async fn fetch_authorization(&self, sender: Option<MemberId>) -> String {
+    async fn fetch_authorization(&self, sender: Option<AccountId>) -> String {
         let Some(member) = sender else { return String::new() };
         let mut stream = TcpStream::connect(self.address).await.unwrap();
         stream.write_all(b"GET /v1/view HTTP/1.0\r\n\r\n").await.unwrap();
         let response = read_response(&mut stream).await;
         let challenge = response.lines().find_map(|line| line.strip_prefix("www-authenticate: "));
-        let TestNetwork { committee, keys, .. } = &self.machines.network;
+        let TestNetwork { membership, keys, .. } = &self.machines.network;
         let credential =
-            Credential::sign_challenge(committee, &keys[member.index()], challenge.unwrap());
+            Credential::sign_challenge(membership, &keys[member.index()], challenge.unwrap());
         format!("authorization: {}\r\n", credential.unwrap())
     }
 
@@ -65,14 +65,19 @@ impl Ledger {
     /// Checks that an upload of [`HONEST`] outlasts `upload_count` incomplete ones of `flooder`.
     async fn assert_upload_arrives(
         &self,
-        flooder: Option<MemberId>,
+        flooder: Option<AccountId>,
         upload_count: usize,
         byte_count: usize,
     ) {
-        let (committee, keys) =
-            (&self.machines.network.committee, &*self.machines.network.keys[HONEST.index()]);
-        let body =
-            encode(&SignedTransaction::sign(committee, HONEST, keys, 0, Transaction::CloseAccount));
+        let (membership, keys) =
+            (&self.machines.network.membership, &*self.machines.network.keys[HONEST.index()]);
+        let body = encode(&SignedTransaction::sign(
+            membership,
+            HONEST,
+            keys,
+            0,
+            Transaction::CloseAccount,
+        ));
         let authorization = self.fetch_authorization(Some(HONEST)).await;
         let mut upload = self.start_upload(&authorization, body.len()).await;
         upload.write_all(&body[..1]).await.unwrap();
@@ -118,7 +123,7 @@ async fn flood_of_bodies_does_not_evict_the_upload_of_a_member() {
     for flooder in FLOODERS {
         let ledger = Ledger::start(1_000).await;
         let byte_count =
-            Limits::from_committee(&ledger.machines.network.committee).max_transaction_bytes - 1;
+            Limits::from_membership(&ledger.machines.network.membership).max_transaction_bytes - 1;
         let upload_count = MAX_BUFFERED_BYTES / byte_count + 2;
         ledger.assert_upload_arrives(flooder, upload_count, byte_count).await;
     }

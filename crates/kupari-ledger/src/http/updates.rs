@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::MAX_WAIT_MS;
 use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
-use kupari_types::{Committee, MAX_MEMBER_COUNT};
+use kupari_types::{MAX_MEMBER_COUNT, Membership};
 use tokio::time::timeout;
 
 use super::access::Reader;
@@ -31,7 +31,7 @@ pub(super) async fn get_update(
 ) -> Result<Response, ApiError> {
     let shared = &server.shared;
     let query =
-        read_query(&shared.committee, Upload::new(&server.upload_memory, reader), body).await?;
+        read_query(&shared.membership, Upload::new(&server.upload_memory, reader), body).await?;
     let member = server.access.require_member(reader)?;
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
     shared.lock_clock().record_reading(member, reading);
@@ -44,7 +44,7 @@ pub(super) async fn get_update(
     if !latest.contains_block(query.after) {
         // Only a view shows whether a restore has discarded its block.
         if !query.has_view && !latest.lineage.has_restore() {
-            shared.rollback.report_unknown_block(&shared.committee, member, query.after).await;
+            shared.rollback.report_unknown_block(&shared.membership, member, query.after).await;
         }
         return Err(ApiError::LostBlock(query.after.height));
     }
@@ -66,7 +66,7 @@ pub(super) async fn confirm_view(
 ) -> Result<StatusCode, ApiError> {
     let shared = &server.shared;
     let view =
-        read_view(&shared.committee, Upload::new(&server.upload_memory, reader), body).await?;
+        read_view(&shared.membership, Upload::new(&server.upload_memory, reader), body).await?;
     let block = view.get_block_id();
     let latest = server.confirm_publication().await?.view.clone();
     if !latest.contains_block(block) && !latest.has_discarded_view(&view) {
@@ -77,12 +77,12 @@ pub(super) async fn confirm_view(
 }
 
 pub(super) async fn read_query(
-    committee: &Committee,
+    membership: &Membership,
     upload: Upload,
     body: Body,
 ) -> Result<UpdateQuery, ApiError> {
     let query = decode::<UpdateQuery>(&upload.read_body(body, MAX_QUERY_BYTES).await?);
-    let member_count = committee.member_count();
+    let member_count = membership.registry.account_count();
     query.ok().filter(|query| query.head_indexes.len() <= member_count).ok_or_else(|| {
         let cause =
             format!("body is not an encoded query with at most {member_count} head_indexes");
@@ -91,13 +91,13 @@ pub(super) async fn read_query(
 }
 
 pub(super) async fn read_view(
-    committee: &Committee,
+    membership: &Membership,
     upload: Upload,
     body: Body,
 ) -> Result<LedgerView, ApiError> {
     let bytes = upload.read_body(body, MAX_VIEW_BYTES).await?;
     let signed = decode::<LedgerSigned<LedgerView>>(&bytes).ok();
-    signed.and_then(|signed| signed.verify(committee)).ok_or_else(|| {
+    signed.and_then(|signed| signed.verify(membership)).ok_or_else(|| {
         ApiError::InvalidRequest("body is not a view that this ledger signed".to_owned())
     })
 }

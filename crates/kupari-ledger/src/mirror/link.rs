@@ -145,7 +145,7 @@ mod tests {
             let mut link = TlsLink::new(address.into(), keys, network_id).unwrap();
             link.reconnect().map(|()| link).map_err(|error| error.to_string())
         };
-        let network_id = *network.committee.network_id();
+        let network_id = *network.membership.config.network_id();
         let mut link = connect(&network.ledger_keys, network_id).unwrap();
         assert!(connect(&network.keys[0], network_id).err().unwrap().contains("certificate"));
         assert!(

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_mirror::Mirror;
 use kupari_pool::{Pool, bind_listener};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::decode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,23 +31,23 @@ type Stream = tokio_rustls::server::TlsStream<TcpStream>;
 
 /// Stores what the ledger sends, until a write fails. It is safe to stop at any moment.
 pub async fn run_mirror(config: &MirrorConfig) -> Result<()> {
-    let (committee, keys) = config.load_identity()?;
-    let (committee, address) = (Arc::new(committee), config.mirror_listen_address);
-    let storage = open_storage(config.get_paths(), &committee, &keys)?;
+    let (membership, keys) = config.load_identity()?;
+    let (membership, address) = (Arc::new(membership), config.mirror_listen_address);
+    let storage = open_storage(config.get_paths(), &membership, &keys)?;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(%address, height = storage.head().height, "the mirror is listening");
-    serve_mirror(listener, storage, committee, keys).await
+    serve_mirror(listener, storage, membership, keys).await
 }
 
 pub(crate) async fn serve_mirror(
     listener: TcpListener,
     storage: Storage,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     keys: Arc<SecretKeys>,
 ) -> Result<()> {
     let server = Arc::new(Server {
         acceptor: Arc::new(create_tls_configs(&keys)?.1).into(),
-        hello: Hello::new(*committee.network_id()),
+        hello: Hello::new(*membership.config.network_id()),
         handshakes: Pool::new(MAX_HANDSHAKE_COUNT),
         mirror: Arc::new(Mutex::new(Some(Mirror::new(storage)))),
         session_starts: watch::Sender::new(()),

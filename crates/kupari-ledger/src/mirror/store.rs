@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use kupari_files::Address;
 use kupari_mirror::{Error, FileName, Head, RepairStatus};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::task::spawn_blocking;
@@ -26,10 +26,10 @@ type Primary = kupari_mirror::Primary<DataDirectory, TlsLink>;
 
 /// Waits for the mirror, and gives each copy whatever only the other has. Blocks.
 pub(crate) fn refill_copies(config: &Config) -> Result<()> {
-    let (address, (committee, keys)) = (config.get_mirror_address()?, config.load_identity()?);
-    let link = TlsLink::new(address, &keys, *committee.network_id())?;
+    let (address, (membership, keys)) = (config.get_mirror_address()?, config.load_identity()?);
+    let link = TlsLink::new(address, &keys, *membership.config.network_id())?;
     let mut primary =
-        Primary::new(open_storage(config.get_paths(), &committee.into(), &keys)?, link);
+        Primary::new(open_storage(config.get_paths(), &membership.into(), &keys)?, link);
     loop {
         match primary.advance_repair() {
             Ok(()) if primary.get_repair_status().pending_file_count > 0 => {}
@@ -69,10 +69,10 @@ impl MirroredStore {
     pub(crate) fn new(
         storage: Storage,
         address: Address,
-        committee: &Committee,
+        membership: &Membership,
         keys: &SecretKeys,
     ) -> Result<Arc<Self>> {
-        let link = TlsLink::new(address, keys, *committee.network_id())?;
+        let link = TlsLink::new(address, keys, *membership.config.network_id())?;
         Ok(Arc::new(Self {
             primary: Arc::new(Mutex::new(Primary::new(storage, link))),
             status: watch::Sender::default(),

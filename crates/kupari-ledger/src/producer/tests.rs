@@ -23,13 +23,14 @@ impl TestMachines {
     }
 
     pub(crate) async fn start_mirror(&self, name: &str) -> SocketAddr {
-        let (committee, keys) = (self.network.committee.clone(), self.network.ledger_keys.clone());
+        let (membership, keys) =
+            (self.network.membership.clone(), self.network.ledger_keys.clone());
         let paths =
             Paths { data_directory: &self.directory.path().join(name), settlement_directory: None };
-        let storage = open_storage(paths, &committee, &keys).unwrap();
+        let storage = open_storage(paths, &membership, &keys).unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(serve_mirror(listener, storage, committee, keys));
+        tokio::spawn(serve_mirror(listener, storage, membership, keys));
         address
     }
 
@@ -38,8 +39,9 @@ impl TestMachines {
             "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
             "data_directory": self.directory.path().join(name), "mirror_address": mirror_address,
         });
-        let (committee, keys) = (self.network.committee.clone(), self.network.ledger_keys.clone());
-        Producer::new(committee, keys, &serde_json::from_value(config).unwrap()).await.unwrap()
+        let (membership, keys) =
+            (self.network.membership.clone(), self.network.ledger_keys.clone());
+        Producer::new(membership, keys, &serde_json::from_value(config).unwrap()).await.unwrap()
     }
 
     /// Starts no process, which would inherit the directory locks of concurrent tests until its exec.
@@ -69,10 +71,10 @@ impl TestMachines {
 
 impl Producer {
     /// Produces a block at each of `times_ms`, after which `follower_count` members ask for the next.
-    async fn produce_blocks(mut self, times_ms: std::ops::Range<u64>, follower_count: u16) -> Self {
+    async fn produce_blocks(mut self, times_ms: std::ops::Range<u64>, follower_count: u32) -> Self {
         for time_ms in times_ms {
             self = self.produce_block(time_ms).await.unwrap().0;
-            (0..follower_count).for_each(|member| self.shared.add_follower(MemberId(member)));
+            (0..follower_count).for_each(|member| self.shared.add_follower(AccountId(member)));
         }
         self
     }
@@ -109,7 +111,7 @@ async fn resumed_ledger_confirms_no_stale_height() {
 
 /// Takes a snapshot of both machines while `follower_count` of four members follow the ledger. All then
 /// follow it for `lost_block_count` blocks. The snapshots pass their height while only one reaches them.
-async fn is_double_rollback_noticed(follower_count: u16, lost_block_count: u64) -> bool {
+async fn is_double_rollback_noticed(follower_count: u32, lost_block_count: u64) -> bool {
     let machines = TestMachines::new();
     let original = machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
     let original = original.produce_blocks(1..4, follower_count).await;
@@ -156,19 +158,24 @@ async fn run_continues_while_no_more_than_f_members_come_and_go() {
 #[tokio::test]
 async fn empty_ledger_gets_every_deposit_id_from_the_mirror() {
     let machines = TestMachines::new();
-    let TestNetwork { committee, keys, ledger_keys } = &machines.network;
+    let TestNetwork { membership, keys, ledger_keys } = &machines.network;
     let mirror = machines.start_mirror("mirror").await;
     let mut original = machines.start_producer("ledger", mirror).await;
-    let mut view = LedgerView::from_genesis(committee);
+    let mut view = LedgerView::from_genesis(membership);
     view.accounts.iter_mut().for_each(|account| account.wallet = 1_000_000);
     original.chain.contract =
-        Contract::from_view(committee.clone(), ledger_keys.clone(), &view, Vec::new());
+        Contract::from_view(membership.clone(), ledger_keys.clone(), &view, Vec::new());
     for height in 0..40 {
-        for member in (0..8).flat_map(|_| committee.members()) {
+        for member in (0..8).flat_map(|_| membership.registry.accounts()) {
             let deposit = Transaction::Deposit { id: Digest(rand::random()), amount: 1 };
-            let signed =
-                SignedTransaction::sign(committee, member, &*keys[member.index()], height, deposit);
-            let transaction = AuthenticatedTransaction::new(committee, signed).unwrap();
+            let signed = SignedTransaction::sign(
+                membership,
+                member,
+                &*keys[member.index()],
+                height,
+                deposit,
+            );
+            let transaction = AuthenticatedTransaction::new(membership, signed).unwrap();
             original.shared.lock_mempool().admit_transaction(transaction).unwrap();
         }
         original = original.produce_blocks(1..2, 4).await;

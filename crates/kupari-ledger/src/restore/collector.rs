@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_contract::{Contract, HeadPool, IncompleteCut};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{BlockId, LedgerView};
-use kupari_types::{Committee, CutEntry, CutError, MemberId, MemberSet};
+use kupari_types::{AccountId, CutEntry, CutError, MemberSet, Membership};
 
 /// One member may add the heads of this many cuts from each [`CutSource`], which bounds the memory.
 const MAX_CUTS_PER_MEMBER: usize = 8;
@@ -33,18 +33,18 @@ pub(crate) struct Collector {
     /// There are several only if the ledger has forked.
     pub(super) chains: Vec<Chain>,
     pub(super) heads: HeadPool,
-    head_counts: BTreeMap<(MemberId, CutSource), usize>,
+    head_counts: BTreeMap<(AccountId, CutSource), usize>,
     /// Whether `heads` lacked an accepted head at the latest [`Collector::check_heads`].
     pub(crate) needs_heads: bool,
 }
 
 impl Collector {
-    pub(super) fn new(committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Self {
+    pub(super) fn new(membership: Arc<Membership>, keys: Arc<SecretKeys>) -> Self {
         Self {
-            member_count: committee.member_count(),
+            member_count: membership.registry.account_count(),
             keys,
             chains: Vec::new(),
-            heads: HeadPool::new(committee),
+            heads: HeadPool::new(membership),
             head_counts: BTreeMap::new(),
             needs_heads: true,
         }
@@ -52,7 +52,7 @@ impl Collector {
 
     /// Notes that `member` has acted on `block`. Returns whether a known chain contains it. If not,
     /// the node must present its view.
-    pub(crate) fn add_follower(&mut self, member: MemberId, block: BlockId) -> bool {
+    pub(crate) fn add_follower(&mut self, member: AccountId, block: BlockId) -> bool {
         // A node without a view may have lost its disk, so it shows nothing about later blocks.
         if block.height == 0 {
             return true;
@@ -79,7 +79,7 @@ impl Collector {
     /// Takes the unverified `entries` of one cut, unless `member` has used up its quota.
     pub(crate) fn add_cut(
         &mut self,
-        member: MemberId,
+        member: AccountId,
         source: CutSource,
         entries: &[CutEntry],
     ) -> Result<(), CutError> {
@@ -104,7 +104,7 @@ impl Collector {
         self.needs_heads = true;
         let Some(Chain { view, .. }) = self.find_main_chain() else { return Ok(()) };
         let contract = Contract::rebuild(self.keys.clone(), view, &self.heads, Vec::new())?;
-        let mut accounts = (0..).map(MemberId).zip(&view.accounts);
+        let mut accounts = (0..).map(AccountId).zip(&view.accounts);
         self.needs_heads = accounts
             .any(|(payer, it)| contract.accepted_cut().get_index(payer) < it.accepted_index);
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use kupari_contract::{AuthenticatedTransaction, Contract};
 use kupari_mirror::{Catalog, FileName};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{BlockId, LedgerSigned, LedgerView, WalletTransfer};
@@ -18,7 +18,7 @@ use crate::storage::{
 /// Returns the stored contract, unless its files are damaged.
 pub(super) fn read_intact_contract(
     storage: &Storage,
-    committee: &Arc<Committee>,
+    membership: &Arc<Membership>,
     keys: &Arc<SecretKeys>,
 ) -> Result<Option<Contract>> {
     if storage.is_manifest_damaged() {
@@ -27,7 +27,7 @@ pub(super) fn read_intact_contract(
     ignore_damage(decode_contract(
         storage.state(),
         |name| read_file(storage, name),
-        committee,
+        membership,
         keys,
     ))
 }
@@ -60,7 +60,7 @@ pub(super) fn read_intact_transfers(
 /// Executes one block of `contract` in a new run, and makes it the base of the chain in `storage`.
 pub(super) fn commit_base_block(
     storage: &mut Storage,
-    (committee, keys): (&Committee, &SecretKeys),
+    (membership, keys): (&Membership, &SecretKeys),
     contract: &mut Contract,
     time_ms: u64,
     transactions: Vec<AuthenticatedTransaction>,
@@ -69,12 +69,12 @@ pub(super) fn commit_base_block(
     contract.lineage_mut().start_run(BlockId { run_id, height });
     let executed = contract.execute_block(time_ms, transactions);
     for (name, contents) in
-        encode_settlement_files(committee, &Catalog::new(), &executed, contract.accepted_cut())
+        encode_settlement_files(membership, &Catalog::new(), &executed, contract.accepted_cut())
     {
         storage.disk().replace_file(name, &contents)?;
     }
     install_base(storage, contract)?;
-    let block = encode(&LedgerSigned::sign(committee, keys, executed.block));
+    let block = encode(&LedgerSigned::sign(membership, keys, executed.block));
     Ok(storage.disk().replace_file(FileName::Block(height), &block)?)
 }
 

@@ -4,7 +4,7 @@ use kupari_contract::AuthenticatedTransaction;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Digest, Domain, Genesis, MemberId};
+use kupari_types::{AccountId, Digest, Domain, Genesis};
 use tempfile::TempDir;
 
 use super::*;
@@ -18,7 +18,7 @@ const DISCARD_FORKS: RestoreOptions = RestoreOptions { may_discard_forks: true, 
 
 /// One data directory of the ledger of four members.
 struct Directory {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     config: Config,
     _directory: TempDir,
 }
@@ -26,14 +26,15 @@ struct Directory {
 impl Directory {
     fn new() -> Self {
         let ledger_key = SecretKeys::from_seed(&LEDGER_SEED).get_public_key();
-        let genesis = Genesis { ledger_key, ..TestNetwork::new(4, 0).committee.genesis().clone() };
+        let genesis =
+            Genesis { ledger_key, ..TestNetwork::new(4, 0).membership.config.genesis().clone() };
         let directory = tempfile::tempdir().unwrap();
         let config = serde_json::json!({
             "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
             "data_directory": directory.path(),
         });
         Self {
-            committee: Committee::from_verified_keys(genesis).unwrap().into(),
+            membership: Membership::from_verified_keys(genesis).unwrap().into(),
             config: serde_json::from_value(config).unwrap(),
             _directory: directory,
         }
@@ -45,20 +46,20 @@ impl Directory {
 
     fn try_open(&self) -> Result<Restore> {
         let keys = SecretKeys::from_seed(&LEDGER_SEED);
-        Restore::open(&self.config, self.committee.clone(), keys.into())
+        Restore::open(&self.config, self.membership.clone(), keys.into())
     }
 
     /// Runs the ledger for one block, which credits 1 to member 0 under each of `ids`.
     fn execute_credits(&self, ids: std::ops::Range<u64>) -> Arc<LedgerView> {
-        let Restore { committee, keys, mut storage, stored, .. } = self.open();
+        let Restore { membership, keys, mut storage, stored, .. } = self.open();
         let mut contract = stored.unwrap();
         let credits = ids.map(|id| {
             let id = Digest::compute(Domain::DepositId, &id);
-            let credit = Transaction::Credit { id, member: MemberId(0), amount: 1 };
-            let signed = SignedTransaction::sign(&committee, MemberId::ISSUER, &*keys, 0, credit);
-            AuthenticatedTransaction::new(&committee, signed).unwrap()
+            let credit = Transaction::Credit { id, member: AccountId(0), amount: 1 };
+            let signed = SignedTransaction::sign(&membership, AccountId::ISSUER, &*keys, 0, credit);
+            AuthenticatedTransaction::new(&membership, signed).unwrap()
         });
-        commit_base_block(&mut storage, (&committee, &keys), &mut contract, 1, credits.collect())
+        commit_base_block(&mut storage, (&membership, &keys), &mut contract, 1, credits.collect())
             .unwrap();
         contract.create_view().into()
     }
@@ -77,7 +78,7 @@ impl Directory {
         let restore = self.try_open()?;
         let mut collector = restore.create_collector()?;
         views.into_iter().for_each(|view| collector.add_view(view.clone()));
-        for (member, view) in self.committee.members().zip(views) {
+        for (member, view) in self.membership.registry.accounts().zip(views) {
             assert!(collector.add_follower(member, view.get_block_id()));
         }
         restore.commit_chain(&collector, options)

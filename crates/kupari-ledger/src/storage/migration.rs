@@ -8,7 +8,7 @@ use kupari_mirror::FileName;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::WalletTransfer;
-use kupari_types::{Committee, Digest};
+use kupari_types::{Digest, Membership};
 
 use super::{DataDirectory, TRANSFERS_PER_FILE, decode_checked};
 
@@ -27,17 +27,17 @@ pub(super) fn strip_marker(payload: &[u8]) -> &[u8] {
 pub(super) fn read_contract(
     directory: &DataDirectory,
     payload: &[u8],
-    committee: &Arc<Committee>,
+    membership: &Arc<Membership>,
     keys: &Arc<SecretKeys>,
 ) -> Result<Contract> {
-    let (committee, keys, fields) = (committee.clone(), keys.clone(), strip_marker(payload));
+    let (membership, keys, fields) = (membership.clone(), keys.clone(), strip_marker(payload));
     if payload.starts_with(&INLINE_STATE_MARKER) {
         let (_, transfers, state): (Digest, _, _) = decode(fields)?;
-        return Ok(Contract::from_state(committee, keys, state, transfers));
+        return Ok(Contract::from_state(membership, keys, state, transfers));
     }
     if !payload.starts_with(&STATE_MARKER) {
         let (_, state): (Digest, v1::ContractState) = decode(fields)?;
-        return Ok(state.migrate(committee, keys));
+        return Ok(state.migrate(membership, keys));
     }
     let (_, transfer_count, state): (Digest, usize, _) = decode(fields)?;
     let mut transfers = Vec::new();
@@ -53,5 +53,5 @@ pub(super) fn read_contract(
         "it refers to {transfer_count} transfers, but the files have {stored_count}"
     );
     transfers.truncate(transfer_count);
-    Ok(Contract::from_state(committee, keys, state, transfers))
+    Ok(Contract::from_state(membership, keys, state, transfers))
 }

@@ -10,15 +10,15 @@ use super::*;
 const NAME: FileName = FileName::Omissions(0);
 
 fn open_directory(data_directory: &Path) -> Result<Storage> {
-    let TestNetwork { committee, ledger_keys, .. } = TestNetwork::new(4, 100);
-    open_storage(Paths { data_directory, settlement_directory: None }, &committee, &ledger_keys)
+    let TestNetwork { membership, ledger_keys, .. } = TestNetwork::new(4, 100);
+    open_storage(Paths { data_directory, settlement_directory: None }, &membership, &ledger_keys)
 }
 
 #[test]
 fn directory_is_private_to_one_user_process_and_network() {
     let (directory, network) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, 100));
     let mut storage = open_directory(directory.path()).unwrap();
-    install_base(&mut storage, &Contract::new(network.committee, network.ledger_keys)).unwrap();
+    install_base(&mut storage, &Contract::new(network.membership, network.ledger_keys)).unwrap();
     storage.disk().replace_file(FileName::Block(1), b"block").unwrap();
     for name in [STATE_FILE_NAME, "blocks/1.block"] {
         assert_eq!(directory.path().join(name).metadata().unwrap().mode() & 0o077, 0, "{name}");
@@ -46,7 +46,7 @@ fn corrupt_or_missing_state_is_not_taken_for_a_new_directory() {
 #[test]
 fn each_base_selects_its_own_version_or_else_the_one_without_a_block_id() {
     let create_view = |run_id| {
-        let mut view = LedgerView::from_genesis(&TestNetwork::new(4, 100).committee);
+        let mut view = LedgerView::from_genesis(&TestNetwork::new(4, 100).membership);
         view.lineage.start_run(BlockId { run_id, height: 1 });
         LedgerView { height: 1, ..view }
     };

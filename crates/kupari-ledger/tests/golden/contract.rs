@@ -4,9 +4,9 @@ use kupari_contract::v1::ContractState;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{AccountView, LedgerSigned, LedgerView, v1};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 
-use crate::signed::{read_committee, read_golden};
+use crate::signed::{read_golden, read_membership};
 
 /// Has a slashed and closed account with a reserve, a reward, a sole writer, a deposit, a closing
 /// account, and a pending checkpoint in which member 1 pays 300 to member 2.
@@ -14,11 +14,11 @@ const STATE: &[u8] = include_bytes!("../../../../fixtures/0.1.0/ledger/ContractS
 
 #[test]
 fn released_state_keeps_its_funds_and_matures_its_checkpoint() {
-    let committee = read_committee();
+    let membership = read_membership();
     let (_, signed) = read_golden::<(Digest, LedgerSigned<v1::LedgerView>)>("LedgerView");
-    let expected = signed.verify(&committee).unwrap().migrate();
+    let expected = signed.verify(&membership).unwrap().migrate();
     let state: ContractState = decode(STATE).unwrap();
-    let mut contract = state.migrate(committee.into(), TestNetwork::new(4, 0).ledger_keys);
+    let mut contract = state.migrate(membership.into(), TestNetwork::new(4, 0).ledger_keys);
     assert_eq!(contract.transfers().len(), 1);
 
     let view = contract.create_view();
@@ -36,5 +36,5 @@ fn released_state_keeps_its_funds_and_matures_its_checkpoint() {
     for height in 47..=50 {
         contract.execute_block(height * 1_000, Vec::new());
     }
-    assert_eq!(contract.create_view().get_account(MemberId(2)).settled, 1_004_370);
+    assert_eq!(contract.create_view().get_account(AccountId(2)).settled, 1_004_370);
 }

@@ -11,7 +11,7 @@ use kupari_types::ledger::{
     SignedTransaction, StatusAnswer, v1,
 };
 use kupari_types::{
-    Batch, CertificateVerifier, Committee, CutEntry, Digest, Genesis, Receipt, ReceiptGroup,
+    Batch, CertificateVerifier, CutEntry, Digest, Genesis, Membership, Receipt, ReceiptGroup,
 };
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0/signed");
@@ -25,26 +25,26 @@ pub fn read_golden<T: BorshSerialize + BorshDeserialize>(name: &str) -> T {
     value
 }
 
-pub fn read_committee() -> Committee {
+pub fn read_membership() -> Membership {
     let genesis: Genesis = read_json(&Path::new(DIRECTORY).join("genesis.json")).unwrap();
-    let committee = Committee::new(genesis).unwrap();
-    assert_eq!(committee.network_id().to_string(), NETWORK_ID);
-    committee
+    let membership = Membership::new(genesis).unwrap();
+    assert_eq!(membership.config.network_id().to_string(), NETWORK_ID);
+    membership
 }
 
 fn create_verifier() -> CertificateVerifier {
-    CertificateVerifier::new(read_committee().into(), 16)
+    CertificateVerifier::new(read_membership().into(), 16)
 }
 
 #[test]
 fn released_batches_and_heads_verify() {
-    let committee = read_committee();
+    let membership = read_membership();
     for variant in ["Payments", "Skip"] {
         let (digest, batch): (Digest, Batch) = read_golden(&format!("Batch.{variant}"));
         assert_eq!(*batch.digest(), digest);
-        assert!(batch.signed().verify(&committee));
+        assert!(batch.signed().verify(&membership));
         let entry: CutEntry = read_golden(&format!("CutEntry.{variant}"));
-        entry.verify(&committee, &mut create_verifier()).unwrap();
+        entry.verify(&membership, &mut create_verifier()).unwrap();
     }
 }
 
@@ -60,30 +60,33 @@ fn released_receipt_verifies() {
 fn released_fraud_proofs_verify() {
     for variant in ["DoubleSpend", "ShrunkTotals", "ConflictingCertificates"] {
         let proof: FraudProof = read_golden(&format!("FraudProof.{variant}"));
-        assert_eq!(proof.verify(&read_committee(), &mut create_verifier()), Ok(()), "{variant}");
+        assert_eq!(proof.verify(&read_membership(), &mut create_verifier()), Ok(()), "{variant}");
     }
 }
 
 #[test]
 fn released_transactions_keep_their_ids() {
-    let committee = read_committee();
+    let membership = read_membership();
     for variant in
         ["SubmitCheckpoint", "SubmitFraudProof", "Deposit", "CloseAccount", "Reconfigure"]
     {
         let (id, signed): (Digest, SignedTransaction) =
             read_golden(&format!("SignedTransaction.{variant}"));
-        assert_eq!(signed.compute_id(&committee), id, "{variant}");
+        assert_eq!(signed.compute_id(&membership), id, "{variant}");
         let (sender, signature) = signed.authorization.unwrap();
-        assert!(committee.verifier().verify_signatures(&[(sender, id, signature)]), "{variant}");
+        assert!(
+            membership.registry.verifier().verify_signatures(&[(sender, id, signature)]),
+            "{variant}"
+        );
     }
 }
 
 #[test]
 fn released_ledger_signatures_verify() {
     fn verify_golden<T: LedgerStatement + BorshDeserialize>(name: &str) {
-        let committee = read_committee();
+        let membership = read_membership();
         let (digest, signed): (Digest, LedgerSigned<T>) = read_golden(name);
-        let found = signed.verify(&committee).map(|value| value.compute_digest(&committee));
+        let found = signed.verify(&membership).map(|value| value.compute_digest(&membership));
         assert_eq!(found, Some(digest), "{name}");
     }
     verify_golden::<Block>("Block");

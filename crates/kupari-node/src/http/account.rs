@@ -111,7 +111,7 @@ fn expect_balance(response: Response) -> Result<core::Balance, ApiError> {
 
 fn convert_balance(api: &Api, balance: core::Balance) -> Json<Balance> {
     Json(Balance {
-        currency: api.node.committee().currency(),
+        currency: api.node.membership().config.currency(),
         available_minor: balance.available,
         pending_out_minor: balance.pending_out,
         queued_minor: balance.queued,
@@ -143,7 +143,7 @@ pub(super) async fn list_members(
     _: Caller,
     _: Query<NoParameters>,
 ) -> Json<MemberList> {
-    let records = api.node.committee().genesis().members.iter();
+    let records = api.node.membership().config.genesis().members.iter();
     Json(MemberList { data: records.map(|record| Member { name: record.name.clone() }).collect() })
 }
 

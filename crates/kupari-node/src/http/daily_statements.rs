@@ -15,7 +15,7 @@ use kupari_client::api::{
     Statement,
 };
 use kupari_protocol::api::StatementId;
-use kupari_types::Committee;
+use kupari_types::Membership;
 
 use super::ApiState;
 use super::authorization::Caller;
@@ -40,11 +40,11 @@ pub(super) async fn list_daily_statements(
     Query(query): Query<DailyStatementQuery>,
 ) -> Result<Json<DailyStatementPage>, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)?;
-    let committee = api.node.committee().clone();
+    let membership = api.node.membership().clone();
     let page = read_catalog(&api, u64::MAX, query.cursor, move |catalog, listing| {
         let ids = catalog.ids.clone();
         let mut days = iter_days(&ids, query.cursor, listing.settled_time_ms);
-        let roll_up = |day: Day| day.roll_up(&committee, catalog);
+        let roll_up = |day: Day| day.roll_up(&membership, catalog);
         let data = days.by_ref().take(limit as usize).map(roll_up).collect::<io::Result<_>>()?;
         Ok(DailyStatementPage { data, next_cursor: days.next().map(|day| day.date) })
     });
@@ -69,14 +69,14 @@ pub(super) async fn get_daily_statement(
     Path(date): Path<Date>,
     version: Version,
 ) -> Result<Response, ApiError> {
-    let committee = api.node.committee().clone();
+    let membership = api.node.membership().clone();
     let found = read_catalog(&api, u64::MAX, Some(date), move |catalog, listing| {
         let day = iter_days(&catalog.ids, Some(date), listing.settled_time_ms).next();
         let Some(day) = day.filter(|day| day.date == date) else { return Ok(None) };
         let parts = day.indexes.clone().map(|index| catalog.read_statement(index).cloned());
         let parts = parts.collect::<io::Result<_>>()?;
-        let roll_up = day.roll_up(&committee, catalog)?;
-        let period = Period::new(committee, catalog.merge_statements(day.indexes)?);
+        let roll_up = day.roll_up(&membership, catalog)?;
+        let period = Period::new(membership, catalog.merge_statements(day.indexes)?);
         Ok(Some((period.with_day(roll_up, parts), listing)))
     });
     let (period, listing) = found.await?.ok_or_else(|| {
@@ -96,7 +96,7 @@ struct Day {
 impl Day {
     fn roll_up(
         &self,
-        committee: &Committee,
+        membership: &Membership,
         catalog: &mut StatementCatalog,
     ) -> io::Result<DailyStatement> {
         Ok(DailyStatement {
@@ -104,7 +104,7 @@ impl Day {
             complete: self.is_complete,
             first_number: catalog.ids[self.indexes.start].number,
             summary: summarize_statement(
-                committee,
+                membership,
                 &catalog.merge_statements(self.indexes.clone())?,
             ),
         })

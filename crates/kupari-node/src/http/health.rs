@@ -76,12 +76,12 @@ async fn collect_status(api: &Api) -> Status {
         };
     let local = api.node.get_local_status();
     let node = convert_node_status(&api.node, &local);
-    let committee = api.node.committee();
+    let membership = api.node.membership();
     let checks = run_checks(
         &local,
         member_status.as_ref(),
         member_waiting_on.as_deref(),
-        committee.quorum_size(),
+        membership.committee.quorum_size(),
     );
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
@@ -104,17 +104,19 @@ async fn collect_status(api: &Api) -> Status {
     }));
     Status {
         member: get_name(&api.node, api.node.member()),
-        network_id: committee.network_id().to_string(),
-        currency: committee.currency(),
+        network_id: membership.config.network_id().to_string(),
+        currency: membership.config.currency(),
         replica: api.node.replica(),
         ready: waiting_on.is_none(),
         waiting_on,
         checks,
         warnings,
         settlement_stall,
-        member_count: committee.member_count(),
-        quorum_size: committee.quorum_size(),
-        max_safe_outage_seconds: compute_max_safe_outage_seconds(committee.genesis().parameters),
+        member_count: membership.registry.account_count(),
+        quorum_size: membership.committee.quorum_size(),
+        max_safe_outage_seconds: compute_max_safe_outage_seconds(
+            membership.config.genesis().parameters,
+        ),
         node,
         member_status,
     }
@@ -165,7 +167,7 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
 fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeStatus> {
     let status = local.node.as_ref()?;
     let Parameters { block_interval_ms, challenge_window_blocks, .. } =
-        node.committee().genesis().parameters;
+        node.membership().config.genesis().parameters;
     // Windows count blocks, so they do not run while the ledger is down. This assumes that it is
     // up, which is the worse case.
     let ledger_age_ms = status.ledger_age_ms;

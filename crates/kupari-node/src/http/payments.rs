@@ -16,7 +16,7 @@ use kupari_protocol::api::{
     Response,
 };
 use kupari_types::text::is_equivalent;
-use kupari_types::{Committee, Genesis, MemberId, Remittance};
+use kupari_types::{AccountId, Genesis, Membership, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -177,13 +177,13 @@ pub(super) fn convert_request(
         let detail = "id must not be \".\" or \"..\", which URL parsers remove from a path";
         return Err(ApiError::new(ErrorCode::InvalidField, "id", detail));
     }
-    let committee = api.node.committee();
-    let expected = committee.currency();
+    let membership = api.node.membership();
+    let expected = membership.config.currency();
     if let Some(currency) = payment.currency.filter(|&currency| currency != expected) {
         let detail = format!("currency is {currency}, but the network's currency is {expected}");
         return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
     }
-    let payee = find_payee(committee, caller, &payment.payee)?;
+    let payee = find_payee(membership, caller, &payment.payee)?;
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
@@ -205,7 +205,7 @@ pub(super) fn convert_request(
         amount: payment.amount_minor,
         options: options.into(),
     };
-    request.validate(committee, api.node.member())?;
+    request.validate(membership, api.node.member())?;
     Ok(request)
 }
 
@@ -403,7 +403,7 @@ pub(super) async fn reconcile_payee(
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Admin)?;
-    let payee = find_payee(api.node.committee(), &caller, &name)?;
+    let payee = find_payee(api.node.membership(), &caller, &name)?;
     call_for_acknowledgement(&api, Request::Queue(QueueRequest::Reconcile { payee })).await
 }
 
@@ -412,12 +412,12 @@ fn authorize_payee(caller: &Caller, name: &str) -> Result<(), ApiError> {
     if name == Genesis::LEDGER_NAME { caller.require_scope(Scope::Admin) } else { Ok(()) }
 }
 
-fn find_payee(committee: &Committee, caller: &Caller, name: &str) -> Result<MemberId, ApiError> {
+fn find_payee(membership: &Membership, caller: &Caller, name: &str) -> Result<AccountId, ApiError> {
     authorize_payee(caller, name)?;
     if name == Genesis::LEDGER_NAME {
-        return Ok(committee.ledger_payee());
+        return Ok(membership.config.ledger_payee());
     }
-    committee.find_member(name).ok_or_else(|| {
+    membership.registry.find_account(name).ok_or_else(|| {
         let detail = format!("payee {name:?} is not a member; /v1/members lists them");
         ApiError::new(ErrorCode::UnknownPayee, "payee", detail)
     })

@@ -35,11 +35,11 @@ pub(super) async fn get_receipt(
     _: Query<NoParameters>,
     Path((payer_name, sequence)): Path<(String, String)>,
 ) -> Result<HttpResponse, ApiError> {
-    let committee = api.node.committee();
+    let membership = api.node.membership();
     let sequence = sequence.parse().map_err(|error| {
         ApiError::new(ErrorCode::InvalidParameter, "sequence", format!("sequence: {error}"))
     })?;
-    let payer = committee.find_member(&payer_name).ok_or_else(|| {
+    let payer = membership.registry.find_account(&payer_name).ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, "payer", format!("payer {payer_name:?} is not a member"))
     })?;
     let permit = api.receipt_threads.acquire_permit().await?;
@@ -50,9 +50,9 @@ pub(super) async fn get_receipt(
     let (result, permit) = call.await.map_err(|_| create_stopping_error())?;
     let document = match result {
         Ok(Response::Receipt(receipt)) => {
-            let committee = committee.clone();
+            let membership = membership.clone();
             permit
-                .run_blocking(move || ReceiptDocument::new(&committee, &receipt, sequence))
+                .run_blocking(move || ReceiptDocument::new(&membership, &receipt, sequence))
                 .await?
         }
         Ok(_) => return Err(ApiError::unexpected_response()),
@@ -82,9 +82,9 @@ pub(super) async fn import_receipt(
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let (body, _reservation) = read_body(body, MAX_DOCUMENT_BYTES, &api.write_budget).await?;
-    let (document, committee) = (parse_object::<ReceiptDocument>(&body)?, api.node.committee());
+    let (document, membership) = (parse_object::<ReceiptDocument>(&body)?, api.node.membership());
     let receipt = (document.check_json(&body))
-        .and_then(move |()| document.decode_proof(committee))
+        .and_then(move |()| document.decode_proof(membership))
         .map_err(|error| ApiError::new(ErrorCode::InvalidReceipt, error.get_field(), error))?;
     call_for_acknowledgement(&api, Request::Feed(FeedRequest::ImportReceipt(Box::new(receipt))))
         .await

@@ -120,10 +120,10 @@ pub(super) fn parse_cursor(text: Option<&str>, order: Order) -> Result<SearchCur
 }
 
 fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiError> {
-    let committee = node.committee();
+    let membership = node.membership();
     let find_counterparty = |name: String| {
-        let ledger = (name == Genesis::LEDGER_NAME).then(|| committee.ledger_payee());
-        ledger.or(committee.find_member(&name)).ok_or_else(|| {
+        let ledger = (name == Genesis::LEDGER_NAME).then(|| membership.config.ledger_payee());
+        ledger.or(membership.registry.find_account(&name)).ok_or_else(|| {
             let detail = format!("counterparty {name:?} is not a member; /v1/members lists them");
             ApiError::new(ErrorCode::InvalidParameter, "counterparty", detail)
         })

@@ -60,11 +60,12 @@ pub(super) async fn list_statements(
     let last = query.cursor.map_or(Ok(u64::MAX), |cursor| cursor.parse()).map_err(|_| {
         ApiError::new(ErrorCode::InvalidParameter, "cursor", "cursor must be a page's next_cursor")
     })?;
-    let committee = api.node.committee().clone();
+    let membership = api.node.membership().clone();
     let page = read_catalog(&api, last, None, move |catalog, _| {
         let end = catalog.ids.partition_point(|id| id.number <= last);
         let start = end.saturating_sub(limit as usize);
-        let summarize = |index| Ok(summarize_statement(&committee, catalog.read_statement(index)?));
+        let summarize =
+            |index| Ok(summarize_statement(&membership, catalog.read_statement(index)?));
         Ok(StatementPage {
             data: (start..end).rev().map(summarize).collect::<io::Result<_>>()?,
             next_cursor: catalog.ids[..start].last().map(|id| id.number.to_string()),
@@ -105,7 +106,7 @@ pub(super) async fn get_statement(
         let detail = format!("there is no statement {number}; /v1/statements lists them");
         ApiError::new(ErrorCode::NotFound, "number", detail)
     })?;
-    let period = Period::new(api.node.committee().clone(), statement);
+    let period = Period::new(api.node.membership().clone(), statement);
     stream_statement(&api, period, listing, format, version).await
 }
 
@@ -120,8 +121,8 @@ pub(super) async fn stream_statement(
     let thread = api.export_threads.clone().try_acquire_owned().ok();
     let permit = thread.and_then(|thread| Some((thread, try_acquire_lease(&api.exports, 1)?)));
     let permit = permit.ok_or(RequestError::Overloaded)?;
-    let (committee, member, label) =
-        (api.node.committee(), api.node.member(), period.format_label());
+    let (membership, member, label) =
+        (api.node.membership(), api.node.member(), period.format_label());
     if !can_export(&period, format) {
         let detail = "an amount of this statement exceeds the 18 digits of camt053";
         return Err(ApiError::new(ErrorCode::InvalidParameter, "format", detail));
@@ -143,7 +144,8 @@ pub(super) async fn stream_statement(
         preparation.await.map_err(|error| ReportError::Io(error.into()))??;
 
     let (content_type, extension) = format.get_file_type();
-    let file_name = format!("{}-statement-{label}.{extension}", committee.get_name(member));
+    let file_name =
+        format!("{}-statement-{label}.{extension}", membership.registry.get_name(member));
     let (sender, mut chunks) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
     spawn_blocking(move || {
         let _permit = permit;
@@ -180,7 +182,7 @@ pub(super) async fn read_catalog<T: Send + 'static>(
         |listing: &Listing| last_date.is_some_and(|date| date < get_date(listing.settled_time_ms));
     // The client may have seen a settlement on the ledger a moment before the member has.
     let query = SettlementQuery {
-        member: api.node.member().0,
+        member: api.node.member(),
         last: last_number,
         limit: 1,
         ..Default::default()

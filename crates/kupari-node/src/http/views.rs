@@ -7,14 +7,14 @@ use kupari_protocol::api::{
     WaitingOn,
 };
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{AccountId, Remittance};
 
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
 use crate::reports::summarize_statement;
 
-pub(super) fn get_name(node: &NodeHandle, member: MemberId) -> String {
-    node.committee().get_name(member).to_owned()
+pub(super) fn get_name(node: &NodeHandle, member: AccountId) -> String {
+    node.membership().registry.get_name(member).to_owned()
 }
 
 pub(super) fn format_cursor(cursor: Cursor) -> String {
@@ -55,7 +55,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         payer: get_name(node, node.member()),
         payee: get_name(node, view.payee),
         amount_minor: view.amount,
-        currency: node.committee().currency(),
+        currency: node.membership().config.currency(),
         reference: view.remittance.reference,
         status: json::PaymentStatus::Queued,
         sequence: None,
@@ -99,8 +99,8 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
 
 pub(super) fn convert_range(
     node: &NodeHandle,
-    payer: MemberId,
-    payee: MemberId,
+    payer: AccountId,
+    payee: AccountId,
     range: &MissingRange,
 ) -> json::MissingRange {
     json::MissingRange {
@@ -109,7 +109,7 @@ pub(super) fn convert_range(
         first_sequence: range.first_sequence,
         last_sequence: range.last_sequence,
         amount_minor: range.amount,
-        currency: node.committee().currency(),
+        currency: node.membership().config.currency(),
     }
 }
 
@@ -125,7 +125,7 @@ fn convert_account_change(node: &NodeHandle, change: AccountChange) -> EventData
         AccountChangeKind::SlashingReversal => EventData::SlashingReverted,
         AccountChangeKind::RewardReversal => EventData::RewardReverted,
     };
-    let currency = node.committee().currency();
+    let currency = node.membership().config.currency();
     create_data(json::AccountChange {
         amount_minor: amount,
         total_minor: total,
@@ -143,7 +143,7 @@ fn convert_correction(node: &NodeHandle, correction: FeedCorrection) -> json::Fe
             (convert_account_change(node, change).get_type(), None)
         }
     };
-    let (omitted_type, currency) = (omitted_type.to_owned(), node.committee().currency());
+    let (omitted_type, currency) = (omitted_type.to_owned(), node.membership().config.currency());
     json::FeedCorrection {
         omitted_type,
         payee,
@@ -157,7 +157,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
     let convert_received = |payer, sequence, amount_minor, remittance: Option<Remittance>| {
         let details = RemittanceDetails::new(remittance.as_ref());
         let (id, reference) = remittance.map(|texts| (texts.id, texts.reference)).unzip();
-        let (payer, currency) = (get_name(node, payer), node.committee().currency());
+        let (payer, currency) = (get_name(node, payer), node.membership().config.currency());
         json::ReceivedPayment { payer, sequence, amount_minor, currency, id, reference, details }
     };
     let revision = match event.body {
@@ -191,7 +191,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             create_data(json::BalanceCrossing {
                 available_minor: available,
                 level_minor,
-                currency: node.committee().currency(),
+                currency: node.membership().config.currency(),
             })
         }
         EventBody::Account(change) | EventBody::RevisedAccount(change, _) => {
@@ -206,7 +206,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             })
         }
         EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) => {
-            EventData::StatementCreated(summarize_statement(node.committee(), &statement))
+            EventData::StatementCreated(summarize_statement(node.membership(), &statement))
         }
         EventBody::RolledBack(rollback) => {
             EventData::RolledBack(json::Rollback { queued_count: rollback.queued_count })

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::{LedgerClient, LedgerError};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::ledger::api::Problem;
 use kupari_types::ledger::{
     BlockId, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer, UpdateQuery,
@@ -34,7 +34,7 @@ const POLL_WAIT_MS: u64 = 3_000;
 
 pub(super) struct Follower {
     client: LedgerClient,
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     store: ViewStore,
     /// The latest view in `store`, or genesis.
     stored: ObservedView,
@@ -51,17 +51,17 @@ impl Follower {
         setup: &Setup,
         observed_views: watch::Receiver<Option<ObservedView>>,
     ) -> Self {
-        let (store, committee) = (ViewStore::new(setup), setup.committee.clone());
+        let (store, membership) = (ViewStore::new(setup), setup.membership.clone());
         let (view, signature) = match store.read_view() {
             Some((view, signed)) => (view, Some(signed.signature())),
-            None => (LedgerView::from_genesis(&committee), None),
+            None => (LedgerView::from_genesis(&membership), None),
         };
         let stored = ObservedView { view: view.into(), signature };
         let cut = store.read_cut();
-        let verified_cut = cut.clone().and_then(|cut| cut.verify(&committee));
+        let verified_cut = cut.clone().and_then(|cut| cut.verify(&membership));
         let cut_view =
-            verified_cut.map_or_else(|| LedgerView::from_genesis(&committee), |(view, _)| view);
-        Self { client, committee, store, stored, cut: cut.map(Arc::new), cut_view, observed_views }
+            verified_cut.map_or_else(|| LedgerView::from_genesis(&membership), |(view, _)| view);
+        Self { client, membership, store, stored, cut: cut.map(Arc::new), cut_view, observed_views }
     }
 
     /// Runs until the receiver of `inputs` is dropped.
@@ -175,13 +175,14 @@ impl Follower {
         if is_current {
             return Ok(());
         }
-        let answer = self.fetch_answer(0, vec![0; self.committee.member_count()]).await?;
+        let answer =
+            self.fetch_answer(0, vec![0; self.membership.registry.account_count()]).await?;
         let cut = answer.and_then(|UpdateAnswer { view, heads }| {
             Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
         });
         let cut = cut.ok_or(LedgerError::InvalidSignature)?;
         let (cut_view, _) =
-            cut.clone().verify(&self.committee).ok_or(LedgerError::InvalidSignature)?;
+            cut.clone().verify(&self.membership).ok_or(LedgerError::InvalidSignature)?;
         ensure!(
             cut_view.contains_block(view.get_block_id()),
             "the accepted cut of block {} does not follow block {}",
@@ -204,11 +205,11 @@ impl Follower {
 
     /// Verifies `answer` and makes its view durable.
     async fn store_answer(&mut self, answer: UpdateAnswer, is_next: bool) -> Result<LedgerUpdate> {
-        let committee = &self.committee;
+        let membership = &self.membership;
         let earlier = self.stored.signature.map(|_| &*self.stored.view);
         let signed_view = answer.view.expand(earlier).ok_or(LedgerError::InvalidSignature)?;
         let signature = signed_view.signature();
-        let view = signed_view.verify(committee).ok_or(LedgerError::InvalidSignature)?;
+        let view = signed_view.verify(membership).ok_or(LedgerError::InvalidSignature)?;
         let (height, stored_height) = (view.height, self.stored.view.height);
         for ObservedView { view: earlier, .. } in
             self.find_unstored_view().iter().chain([&self.stored])
@@ -234,7 +235,7 @@ impl Follower {
         let mut entries = Vec::new();
         if let Some(heads) = answer.heads {
             entries =
-                heads.verify_entries(committee, &view).ok_or(LedgerError::InvalidSignature)?;
+                heads.verify_entries(membership, &view).ok_or(LedgerError::InvalidSignature)?;
         }
         self.store_cut(&view).await?;
         let (store, cut) = (self.store.clone(), self.cut.clone());

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kupari_files::{PRIVATE_MODE, replace_file};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{LedgerSigned, LedgerView, SignedCut, SignedView};
 
@@ -23,14 +23,17 @@ const CUT_FILE: &str = "ledger-cut";
 /// Three files in the data directory. The ledger's signature serves as their checksum.
 #[derive(Clone)]
 pub struct ViewStore {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     directory: PathBuf,
 }
 
 impl ViewStore {
     /// Returns the store of the node of `setup`.
     pub fn new(setup: &Setup) -> Self {
-        Self { committee: setup.committee.clone(), directory: setup.config.data_directory.clone() }
+        Self {
+            membership: setup.membership.clone(),
+            directory: setup.config.data_directory.clone(),
+        }
     }
 
     /// Returns the latest intact view, without and with its signature.
@@ -38,7 +41,7 @@ impl ViewStore {
         let read_file = |name: &str, earlier: Option<&LedgerView>| {
             let bytes = fs::read(self.directory.join(name)).ok()?;
             let signed = decode::<SignedView>(&bytes).ok()?.expand(earlier)?;
-            Some((signed.clone().verify(&self.committee)?, signed))
+            Some((signed.clone().verify(&self.membership)?, signed))
         };
         let whole = read_file(VIEW_FILE, None)?;
         let stamped = read_file(STAMP_FILE, Some(&whole.0));
@@ -47,7 +50,7 @@ impl ViewStore {
 
     /// Returns the stored cut, if it is intact.
     pub(super) fn read_cut(&self) -> Option<SignedCut> {
-        read_stored_cut(&self.directory, Some(&self.committee)).ok().flatten()
+        read_stored_cut(&self.directory, Some(&self.membership)).ok().flatten()
     }
 
     /// Makes the verified `cut` durable.
@@ -87,10 +90,10 @@ impl ViewStore {
 }
 
 /// Returns the cut in `directory`, if it has one. Fails with `InvalidData` if that is corrupt. Without
-/// `committee`, the file of an earlier program, which has no checksum, is only decoded.
+/// `membership`, the file of an earlier program, which has no checksum, is only decoded.
 pub fn read_stored_cut(
     directory: &Path,
-    committee: Option<&Committee>,
+    membership: Option<&Membership>,
 ) -> io::Result<Option<SignedCut>> {
     let path = directory.join(CUT_FILE);
     let name = path.display();
@@ -105,9 +108,9 @@ pub fn read_stored_cut(
         (*checksum == crc32fast::hash(contents).to_le_bytes()).then_some(contents)
     });
     if let Ok(cut) = decode::<SignedCut>(contents.unwrap_or(&bytes))
-        && committee.is_none_or(|it| cut.clone().verify(it).is_some())
+        && membership.is_none_or(|it| cut.clone().verify(it).is_some())
     {
-        if committee.is_none() && contents.is_none() {
+        if membership.is_none() && contents.is_none() {
             tracing::warn!("{name} has no checksum: pass --config to verify its signature");
         }
         return Ok(Some(cut));
@@ -121,13 +124,13 @@ pub fn read_stored_cut(
 pub(crate) fn copy_stored_cut(
     source: &Path,
     destination: &Path,
-    committee: &Committee,
+    membership: &Membership,
 ) -> io::Result<()> {
-    let existing_cut = match read_stored_cut(destination, Some(committee)) {
+    let existing_cut = match read_stored_cut(destination, Some(membership)) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
         result => result?,
     };
-    let cut = read_stored_cut(source, Some(committee))?
+    let cut = read_stored_cut(source, Some(membership))?
         .filter(|cut| existing_cut.is_none_or(|it| cut.get_height() > it.get_height()));
     cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))
 }

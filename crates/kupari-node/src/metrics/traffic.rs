@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -49,7 +49,7 @@ impl TrafficMetrics {
 
     /// Replaces all round trips, so that a member that has disconnected has none. The label is no
     /// name, because `/metrics` needs no token.
-    pub fn set_round_trips(&self, round_trips_ms: &[(MemberId, u32)]) {
+    pub fn set_round_trips(&self, round_trips_ms: &[(AccountId, u32)]) {
         self.round_trips.clear();
         for &(peer, round_trip_ms) in round_trips_ms {
             let labels = [("peer", peer.index().to_string())];

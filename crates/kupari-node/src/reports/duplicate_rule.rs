@@ -16,7 +16,7 @@ use borsh::BorshSerialize;
 use kupari_client::api::{DuplicateCriterion as Criterion, PaymentStatus};
 use kupari_types::encoding::encode;
 use kupari_types::text::{PunctuationMask, separate_numbers, simplify_text};
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{AccountId, Remittance};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Fingerprint;
@@ -36,7 +36,7 @@ const ID_SEPARATORS: [u8; 3] = *b"-./";
 #[derive(Clone, Copy, Debug)]
 pub struct PaymentFields<'a> {
     /// Only payments with one payee match.
-    pub payee: MemberId,
+    pub payee: AccountId,
     /// Minor units.
     pub amount: u64,
     /// The idempotency key.

@@ -151,7 +151,7 @@ fn may_be_invoice(words: &[&str], Range { start, end }: Range<usize>) -> bool {
     if ![words[start], words[end - 1]].iter().all(|word| word.contains(char::is_alphanumeric)) {
         return false;
     }
-    let is_year = |word: &&str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    let is_year = |word: &&str| word.parse().is_ok_and(|year: u32| (2000..2100).contains(&year));
     if parts.iter().any(has_letter) {
         true
     } else if parts.iter().all(has_digit) {

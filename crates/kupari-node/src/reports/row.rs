@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use kupari_client::api::{self as json, Direction};
 use kupari_protocol::api::{Failure, PaymentStatus, PaymentView, SparseOptions};
 use kupari_protocol::history::{AcceptedPayment, HistoryBody, HistoryEntry};
-use kupari_types::{Header, MemberId, Receipt, Remittance};
+use kupari_types::{AccountId, Header, Receipt, Remittance};
 
 use super::{Fingerprint, PaymentFields};
 
@@ -16,7 +16,7 @@ pub struct Row<'a> {
     /// Whether the member is the payee or the payer.
     pub direction: Direction,
     /// The other party.
-    pub counterparty: MemberId,
+    pub counterparty: AccountId,
     /// Minor units.
     pub amount: u64,
     /// The id and reference, if known.

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Order;
 use kupari_protocol::api::{ListQuery, Listing, MAX_LIST_LIMIT, PaymentStatus, PaymentView};
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 pub(super) use self::budget::PageBudget;
 use self::budget::READ_COST;
@@ -253,7 +253,7 @@ impl Search {
         entry: &HistoryEntry,
         offset: u64,
         late_segments: &[&Segment],
-    ) -> Result<Vec<MemberId>, ReportError> {
+    ) -> Result<Vec<AccountId>, ReportError> {
         let mut payers = Vec::new();
         for header in entry.iter_headers() {
             let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
@@ -283,7 +283,7 @@ impl Search {
         &mut self,
         entry: &HistoryEntry,
         offset: u64,
-        superseded_payers: &[MemberId],
+        superseded_payers: &[AccountId],
         settled_next_sequences: &[u64],
     ) -> ControlFlow<()> {
         let rows = list_rows(entry);

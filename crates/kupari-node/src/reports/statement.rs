@@ -21,7 +21,7 @@ use kupari_client::api::{
 };
 use kupari_protocol::api::{Listing, Statement, StatementId};
 use kupari_types::ledger::{SettledAccount, SettledPair};
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 use super::{IndexView, ReportError};
 use crate::clock::to_timestamp;
@@ -31,8 +31,8 @@ pub struct Period {
     pub(super) summary: StatementSummary,
     /// It is below `summary.number` if the period spans several statements.
     pub(super) first_number: u64,
-    pub(super) committee: Arc<Committee>,
-    pub(super) member: MemberId,
+    pub(super) membership: Arc<Membership>,
+    pub(super) member: AccountId,
     statement: Statement,
     /// The day that the period rolls up, if it does.
     pub(super) day: Option<DailyStatement>,
@@ -58,9 +58,9 @@ pub(super) struct EntryCounts {
 /// Returns the figures of `statement`, which needs no pairs.
 ///
 /// Differences saturate, because an earlier release may have opened it with a discarded settlement.
-pub fn summarize_statement(committee: &Committee, statement: &Statement) -> StatementSummary {
+pub fn summarize_statement(membership: &Membership, statement: &Statement) -> StatementSummary {
     let (member, previous) = (statement.member, statement.opening.as_ref());
-    let record = &committee.genesis().members[member.index()];
+    let record = &membership.config.genesis().members[member.index()];
     let (deposited, bond) = (record.deposit_minor.into(), record.bond_minor);
     let opening = previous
         .map_or(SettledAccount { deposited, bond, ..Default::default() }, |previous| {
@@ -70,7 +70,7 @@ pub fn summarize_statement(committee: &Committee, statement: &Statement) -> Stat
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
-        currency: committee.currency(),
+        currency: membership.config.currency(),
         opened_at: previous.map(|previous| to_timestamp(previous.block.time_ms)),
         settled_at: to_timestamp(block.time_ms),
         ledger_height: block.height,
@@ -92,12 +92,12 @@ pub fn summarize_statement(committee: &Committee, statement: &Statement) -> Stat
 
 impl Period {
     /// Returns the period of `statement`.
-    pub fn new(committee: Arc<Committee>, statement: Statement) -> Self {
+    pub fn new(membership: Arc<Membership>, statement: Statement) -> Self {
         let first_number = statement.opening.as_ref().map_or(1, |opening| opening.block.number + 1);
         Self {
             first_number,
-            summary: summarize_statement(&committee, &statement),
-            committee,
+            summary: summarize_statement(&membership, &statement),
+            membership,
             member: statement.member,
             day: None,
             parts: vec![statement.clone()],
@@ -122,13 +122,13 @@ impl Period {
     /// Succeeds unless `listing` shows that details of the period's own payments are on their way.
     pub fn check_complete(&self, listing: &Listing) -> Result<(), ReportError> {
         for (counterparty, (opening, closing)) in
-            (0..).map(MemberId).zip(iter_pairs(&self.statement))
+            (0..).map(AccountId).zip(iter_pairs(&self.statement))
         {
             let get_total = |totals: &[u64]| totals.get(counterparty.index()).copied().unwrap_or(0);
             if get_total(&listing.received_totals).max(opening.received) < closing.received
                 || get_total(&listing.sent_totals).max(opening.sent) < closing.sent
             {
-                let counterparty = self.committee.get_name(counterparty).to_owned();
+                let counterparty = self.membership.registry.get_name(counterparty).to_owned();
                 return Err(ReportError::DetailsPending { counterparty });
             }
         }
@@ -157,9 +157,9 @@ impl Period {
             write_entry(&entry, EntryId { statement, entry_number: entry_numbers[part_index] })
         };
         let balance = self.summary.opening_minor as i128;
-        let mut writer = EntryWriter { committee: &self.committee, balance, write_entry };
-        let ledger = self.committee.ledger_payee();
-        let summaries = self.parts.iter().map(|part| summarize_statement(&self.committee, part));
+        let mut writer = EntryWriter { membership: &self.membership, balance, write_entry };
+        let ledger = self.membership.config.ledger_payee();
+        let summaries = self.parts.iter().map(|part| summarize_statement(&self.membership, part));
         for (part_index, summary) in summaries.clone().enumerate() {
             let amount = summary.deposited_minor;
             writer.write_sum(
@@ -173,7 +173,7 @@ impl Period {
 
         let remainders = self.write_payments(view, &mut writer)?;
         for (part_index, (summary, remainders)) in summaries.zip(remainders).enumerate() {
-            for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
+            for (counterparty, amounts) in (0..).map(AccountId).zip(remainders) {
                 for (direction, amount) in
                     [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
                 {
@@ -222,7 +222,7 @@ impl Period {
             *remainder = remainder
                 .checked_sub(row.amount)
                 .ok_or_else(|| io::Error::other("the history's payments exceed a settled total"))?;
-            let is_withdrawal = row.counterparty == self.committee.ledger_payee();
+            let is_withdrawal = row.counterparty == self.membership.config.ledger_payee();
             let kind = if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
             let remittance = row.remittance.as_deref();
             let entry =
@@ -251,7 +251,7 @@ fn iter_pairs(statement: &Statement) -> impl Iterator<Item = (SettledPair, &Sett
 
 /// Keeps the running balance.
 struct EntryWriter<'a, F> {
-    committee: &'a Committee,
+    membership: &'a Membership,
     balance: i128,
     write_entry: F,
 }
@@ -262,14 +262,14 @@ impl<'a, F: FnMut(usize, StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, 
         &mut self,
         kind: EntryKind,
         direction: Direction,
-        counterparty: MemberId,
+        counterparty: AccountId,
         amount_minor: u128,
     ) -> StatementEntry<'a> {
         self.balance += direction.apply_sign(amount_minor);
         StatementEntry {
             kind,
             direction,
-            counterparty: self.committee.get_name(counterparty).into(),
+            counterparty: self.membership.registry.get_name(counterparty).into(),
             sequence: None,
             id: None,
             reference: None,
@@ -288,7 +288,7 @@ impl<'a, F: FnMut(usize, StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, 
         part_index: usize,
         kind: EntryKind,
         direction: Direction,
-        counterparty: MemberId,
+        counterparty: AccountId,
         amount: u128,
     ) -> io::Result<()> {
         let entry = self.create_entry(kind, direction, counterparty, amount);
@@ -305,7 +305,7 @@ mod tests {
 
     #[test]
     fn penalty_and_reward_are_in_one_period_and_leave_the_balance() {
-        let committee = TestNetwork::new(4, 100).committee;
+        let membership = TestNetwork::new(4, 100).membership;
         let (bond, time_ms, block_digest) = (TestNetwork::BOND, 0, Default::default());
         let settlements =
             [(1, bond, 7), (2, 0, 7), (3, 0, 7)].map(|(number, bond, rewarded)| Settlement {
@@ -325,8 +325,8 @@ mod tests {
             let (opening, closing) =
                 (settlements[..index].last().cloned(), settlements[index].clone());
             let summary = summarize_statement(
-                &committee,
-                &Statement { member: MemberId(0), opening, closing },
+                &membership,
+                &Statement { member: AccountId(0), opening, closing },
             );
             assert_eq!(
                 [
@@ -341,8 +341,8 @@ mod tests {
         }
         let [closing, mut opening, _] = settlements;
         opening.account.deposited += 70;
-        let statement = Statement { member: MemberId(0), opening: Some(opening), closing };
-        let summary = summarize_statement(&committee, &statement);
+        let statement = Statement { member: AccountId(0), opening: Some(opening), closing };
+        let summary = summarize_statement(&membership, &statement);
         assert_eq!(
             [summary.deposited_minor, summary.slashed_minor, summary.closing_minor],
             [0, 0, 100]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kupari_client::api::{self as json, Direction, EntryKind, Order, Statement};
 use kupari_protocol::api::Failure;
 use kupari_protocol::history::{HistoryBody, HistoryStore};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::DAY_MS;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -23,7 +23,7 @@ fn create_random_filter(rng: &mut StdRng, end_ms: u64) -> Filter {
     let statuses = [Queued, Pending, Saved, Settled, Refused, Cancelled, Expired];
     let [a, b, c, d, e, f, g, h] = [(); 8].map(|()| rng.random_bool(0.2));
     Filter {
-        counterparty: a.then(|| MemberId(rng.random_range(0..=MEMBER_COUNT))),
+        counterparty: a.then(|| AccountId(rng.random_range(0..=MEMBER_COUNT))),
         direction: [Direction::Incoming, Direction::Outgoing].choose(rng).copied().filter(|_| b),
         status: statuses.choose(rng).copied().filter(|_| c),
         id: d.then(|| format!("Text {}", rng.random_range(0..300))),
@@ -177,7 +177,7 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
     for number in 1..=5 {
         let (earlier_listing, earlier_row_count) = (fixture.create_listing(), fixture.rows.len());
         assert!(fixture.append_entries(50) > 0, "no details arrived late");
-        let period = Period::new(fixture.network.committee.clone(), fixture.settle(number));
+        let period = Period::new(fixture.network.membership.clone(), fixture.settle(number));
         let result = period.check_complete(&earlier_listing);
         assert!(matches!(result, Err(ReportError::DetailsPending { .. })));
 
@@ -227,7 +227,7 @@ fn export_text(fixture: &Fixture, period: &Period, format: json::StatementFormat
 fn day_has_the_entries_of_its_statements_and_says_whether_it_is_complete() {
     use json::StatementFormat::{Camt053, Csv, Json};
     let mut fixture = Fixture::new(7);
-    let committee = fixture.network.committee.clone();
+    let membership = fixture.network.membership.clone();
     let mut parts = Vec::from_iter((1..=4).map(|number| {
         fixture.append_entries(20);
         fixture.settle(number)
@@ -236,12 +236,12 @@ fn day_has_the_entries_of_its_statements_and_says_whether_it_is_complete() {
     parts.iter_mut().for_each(|part| part.closing.block.time_ms += 400 * DAY_MS);
     let merged =
         kupari_protocol::api::Statement { closing: parts[2].closing.clone(), ..parts[0].clone() };
-    let summary = summarize_statement(&committee, &merged);
+    let summary = summarize_statement(&membership, &merged);
     let date = jiff::tz::Offset::UTC.to_datetime(summary.settled_at).date();
     let create_day = |complete| {
         let day =
             json::DailyStatement { date, complete, first_number: 2, summary: summary.clone() };
-        Period::new(committee.clone(), merged.clone()).with_day(day, parts.clone())
+        Period::new(membership.clone(), merged.clone()).with_day(day, parts.clone())
     };
 
     // The CSV rows lack the running balance, which depends on the order.
@@ -255,7 +255,7 @@ fn day_has_the_entries_of_its_statements_and_says_whether_it_is_complete() {
         let entries = xml.split("<Ntry>").filter_map(|text| text.split_once("</Ntry>"));
         Vec::from_iter(rows.chain(entries.map(|(entry, _)| entry.to_owned())))
     };
-    let periods = parts.iter().map(|part| Period::new(committee.clone(), part.clone()));
+    let periods = parts.iter().map(|part| Period::new(membership.clone(), part.clone()));
     let mut expected = Vec::from_iter(periods.flat_map(|period| list_entries(&period)));
     let mut entries = list_entries(&create_day(true));
     expected.sort();
@@ -294,7 +294,7 @@ fn statement_that_was_opened_with_a_discarded_settlement_replaces_the_discarded_
     assert_eq!(Vec::from_iter(catalog.ids.iter().map(|id| id.number)), [1, 4]);
     let reopened = catalog.read_statement(1).unwrap().clone();
     assert_eq!(reopened.opening, Some(first.closing));
-    let period = Period::new(fixture.network.committee.clone(), reopened);
+    let period = Period::new(fixture.network.membership.clone(), reopened);
     let text = export_text(&fixture, &period, json::StatementFormat::Json);
     let Statement { summary, entries, .. } = serde_json::from_str(&text).unwrap();
     assert_eq!((entries.len(), summary.closing_minor - summary.opening_minor), (1, 5));

@@ -58,6 +58,6 @@ fn read_unfinished_payments(setup: &Setup) -> Result<(Vec<PaymentRequest>, u64)>
     let Some(stored) = read_discarded_log(&setup.config.data_directory, setup.into())? else {
         return Ok((Vec::new(), 0));
     };
-    let state = MemberState::from_stored_log(&setup.committee, setup.member, &stored)?;
+    let state = MemberState::from_stored_log(&setup.membership, setup.member, &stored)?;
     Ok((state.list_unfinished_payments(), state.get_failure_count()))
 }

@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
-use kupari_types::Committee;
+use kupari_types::Membership;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
@@ -76,7 +76,7 @@ pub enum CopyPolicy {
 pub fn create_backup(
     data_directory: &Path,
     identity: Identity,
-    committee: &Committee,
+    membership: &Membership,
     output_directory: &Path,
     options: &BackupOptions,
 ) -> Result<BackupSummary, StorageError> {
@@ -92,7 +92,7 @@ pub fn create_backup(
     let staging = create_staging_directory(get_parent(output_directory))?;
     let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
     // A node stores the cut before it logs the view that needs it, so the cut is read after the log.
-    match copy_stored_cut(data_directory, staging.path(), committee) {
+    match copy_stored_cut(data_directory, staging.path(), membership) {
         Err(error) if *allow_incomplete && is_corruption(&error) => {
             tracing::warn!(%error, "the backup omits the stored cut");
         }
@@ -107,7 +107,7 @@ pub fn create_backup(
 pub fn restore_backup(
     backup_directory: &Path,
     identity: Identity,
-    committee: &Committee,
+    membership: &Membership,
     data_directory: &Path,
     existing_data: ExistingData,
     cancellation: &CancellationToken,
@@ -155,7 +155,7 @@ pub fn restore_backup(
         (result, _) => result?,
     };
 
-    copy_stored_cut(backup_directory, data_directory, committee)?;
+    copy_stored_cut(backup_directory, data_directory, membership)?;
     let new_names = list_names(staging.path())?;
     let get_path = |number: u64| data_directory.join(format!("replaced-{number}"));
     let mut number = 1;

@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 
-use kupari_types::{MemberId, RateLimit};
+use kupari_types::{AccountId, RateLimit};
 use tokio::time::Instant;
 
 /// Sources share buckets by a keyed hash, so that their number costs no memory.
@@ -42,7 +42,7 @@ impl Admission {
     }
 
     /// Returns whether `source`, which claims to be `member`, may start a TLS handshake.
-    pub fn admit_handshake(&mut self, source: IpAddr, member: MemberId) -> bool {
+    pub fn admit_handshake(&mut self, source: IpAddr, member: AccountId) -> bool {
         let now_ms = self.get_time_ms();
         // One IPv6 host controls a whole /64 network.
         let network = match source.to_canonical() {
@@ -56,7 +56,7 @@ impl Admission {
     }
 
     /// Returns whether the authenticated `member` may open another link.
-    pub fn admit_link(&mut self, member: MemberId) -> bool {
+    pub fn admit_link(&mut self, member: AccountId) -> bool {
         let now_ms = self.get_time_ms();
         self.links[member.index()].try_acquire(now_ms)
     }
@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     fn count_handshakes(admission: &mut Admission, source: IpAddr) -> usize {
-        (0..).take_while(|_| admission.admit_handshake(source, MemberId(1))).count()
+        (0..).take_while(|_| admission.admit_handshake(source, AccountId(1))).count()
     }
 
     #[tokio::test(start_paused = true)]
@@ -86,7 +86,7 @@ mod tests {
             sources.map(|source| count_handshakes(&mut admission, source)).sum::<usize>(),
             268
         );
-        assert!(admission.admit_link(MemberId(1)));
+        assert!(admission.admit_link(AccountId(1)));
         tokio::time::advance(std::time::Duration::from_secs(1)).await;
         assert!(count_handshakes(&mut admission, "2001:db8::1".parse().unwrap()) > 0);
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use kupari_pool::{Lease, Pool};
-use kupari_types::{FairShare, MemberId, ShareLimits};
+use kupari_types::{AccountId, FairShare, ShareLimits};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -54,7 +54,7 @@ impl PeerBudget {
     /// Returns an empty lease, if an arriving message of `message_bytes` needs one.
     pub fn lease_memory(
         &self,
-        member: MemberId,
+        member: AccountId,
         message_bytes: usize,
         eviction: &CancellationToken,
     ) -> Option<Lease> {
@@ -65,7 +65,7 @@ impl PeerBudget {
     /// Charges `member` for `frame_count` frames and `byte_count` bytes, and waits until they may be read.
     ///
     /// Links that need the spare rate wait for it in turn, one chunk each, and so divide it equally.
-    pub async fn admit_frames(&self, member: MemberId, frame_count: u64, byte_count: usize) {
+    pub async fn admit_frames(&self, member: AccountId, frame_count: u64, byte_count: usize) {
         let now_ms = self.origin.elapsed().as_millis() as u64;
         let ready_ms = {
             let mut rates = self.read_rates.lock().unwrap_or_else(PoisonError::into_inner);

@@ -11,7 +11,7 @@ use std::collections::{HashMap, VecDeque};
 use bytes::Bytes;
 use kupari_protocol::scheduler::{Class, Traffic};
 use kupari_types::crypto::SecretKeys;
-use kupari_types::{FairShare, MemberId, ShareLimits};
+use kupari_types::{AccountId, FairShare, ShareLimits};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
@@ -40,7 +40,7 @@ const CARRIER_COUNT: usize = 3;
 
 pub(super) struct Forwarding {
     keys: SecretKeys,
-    pairs: HashMap<MemberId, Pair>,
+    pairs: HashMap<AccountId, Pair>,
     allowances: FairShare,
     /// The origin of the allowances' times.
     origin: Instant,
@@ -62,7 +62,7 @@ impl Forwarding {
         }
     }
 
-    fn admit_message(&mut self, sender: MemberId, byte_count: usize) -> bool {
+    fn admit_message(&mut self, sender: AccountId, byte_count: usize) -> bool {
         let (now_ms, cost) =
             (self.origin.elapsed().as_millis(), byte_count + ENVELOPE_OVERHEAD_BYTES);
         byte_count <= MAX_CIPHERTEXT_BYTES
@@ -75,20 +75,21 @@ pub(super) fn is_envelope(message: &[u8]) -> bool {
     matches!(message.first(), Some(&(FORWARD_TAG | DELIVER_TAG)))
 }
 
-fn encode_envelope(tag: u8, member: MemberId, ciphertext: &[u8]) -> Bytes {
+fn encode_envelope(tag: u8, member: AccountId, ciphertext: &[u8]) -> Bytes {
     [&[tag], member.0.to_be_bytes().as_slice(), ciphertext].concat().into()
 }
 
 impl Transport {
     /// Queues a message for the leader of `to`. Without a link to it, other members carry the message.
-    pub fn send_or_forward_message(&mut self, to: MemberId, traffic: Traffic, bytes: Bytes) {
+    pub fn send_or_forward_message(&mut self, to: AccountId, traffic: Traffic, bytes: Bytes) {
         let handshaker = self.connector.handshaker.clone();
         if self.needs_carrier(to)
             && self.forwarding.admit_message(handshaker.local.member, bytes.len())
         {
             let ciphertext = self.get_pair(to).cipher.encrypt_message(bytes.to_vec());
             let envelope = encode_envelope(FORWARD_TAG, to, &ciphertext);
-            let peers = handshaker.committee.members().filter(|&peer| self.has_link(peer));
+            let peers =
+                handshaker.membership.registry.accounts().filter(|&peer| self.has_link(peer));
             for carrier in peers.sample(&mut rand::rng(), CARRIER_COUNT) {
                 self.send_message(Endpoint::Peer(carrier), TRAFFIC, envelope.clone());
             }
@@ -97,9 +98,9 @@ impl Transport {
     }
 
     /// Passes on an envelope of `peer` that is for another member, or returns the message in it.
-    pub(super) fn handle_envelope(&mut self, peer: MemberId, envelope: &[u8]) -> Option<Event> {
-        let (&[tag, high, low], ciphertext) = envelope.split_first_chunk()?;
-        let member = MemberId(u16::from_be_bytes([high, low]));
+    pub(super) fn handle_envelope(&mut self, peer: AccountId, envelope: &[u8]) -> Option<Event> {
+        let (&[tag, id_bytes @ ..], ciphertext) = envelope.split_first_chunk::<5>()?;
+        let member = AccountId(u32::from_be_bytes(id_bytes));
         if tag == DELIVER_TAG {
             let bytes = self.decrypt_new_message(member, ciphertext)?.into();
             return Some(Event::Message { from: Endpoint::Peer(member), bytes });
@@ -112,7 +113,7 @@ impl Transport {
     }
 
     /// A sender with a link is not heard through carriers, so replays cannot use up its allowances.
-    fn decrypt_new_message(&mut self, sender: MemberId, ciphertext: &[u8]) -> Option<Vec<u8>> {
+    fn decrypt_new_message(&mut self, sender: AccountId, ciphertext: &[u8]) -> Option<Vec<u8>> {
         if !self.needs_carrier(sender) {
             return None;
         }
@@ -125,23 +126,23 @@ impl Transport {
     }
 
     /// Returns whether `member` is another member that has no link.
-    fn needs_carrier(&self, member: MemberId) -> bool {
+    fn needs_carrier(&self, member: AccountId) -> bool {
         let handshaker = &self.connector.handshaker;
         !self.has_link(member)
-            && handshaker.committee.contains(member)
+            && handshaker.membership.registry.contains(member)
             && member != handshaker.local.member
     }
 
-    fn has_link(&self, member: MemberId) -> bool {
+    fn has_link(&self, member: AccountId) -> bool {
         self.endpoints
             .get(&Endpoint::Peer(member))
             .is_some_and(|state| state.get_sending_link().is_some())
     }
 
-    fn get_pair(&mut self, remote: MemberId) -> &mut Pair {
+    fn get_pair(&mut self, remote: AccountId) -> &mut Pair {
         let (handshaker, keys) = (&self.connector.handshaker, &self.forwarding.keys);
         self.forwarding.pairs.entry(remote).or_insert_with(|| Pair {
-            cipher: PairCipher::new(&handshaker.committee, keys, handshaker.local.member, remote),
+            cipher: PairCipher::new(&handshaker.membership, keys, handshaker.local.member, remote),
             recent_salts: VecDeque::new(),
         })
     }

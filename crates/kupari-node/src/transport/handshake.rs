@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::ReplicaId;
@@ -48,7 +48,7 @@ pub(super) struct Connection {
 
 /// What the transport shares with its listener and dialers.
 pub(super) struct Handshaker {
-    pub committee: Arc<Committee>,
+    pub membership: Arc<Membership>,
     pub local: NodeId,
     pub replica_count: u8,
     pub tls: Tls,
@@ -74,9 +74,9 @@ pub(super) struct Policy {
 
 impl Policy {
     /// Returns the policy of a node that does not lead.
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(membership: &Membership) -> Self {
         let (identities, stopped_siblings, deny_list, dialed_nodes) = Default::default();
-        let admission = Admission::new(committee.member_count());
+        let admission = Admission::new(membership.registry.account_count());
         let (process_id, is_leading, is_standby) = (rand::random(), false, false);
         Self {
             process_id,
@@ -167,7 +167,7 @@ impl Handshaker {
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
-                network_id: *self.committee.network_id(),
+                network_id: *self.membership.config.network_id(),
                 dialer: self.local,
                 listener: remote,
                 replica_count: self.replica_count,
@@ -236,7 +236,7 @@ impl Handshaker {
         if member == self.local.member {
             identities.record_duplicate_sibling(replica, source);
         }
-        let member = self.committee.get_name(member);
+        let member = self.membership.registry.get_name(member);
         tracing::warn!(member, replica, %source, "refused a duplicate of a running node");
         Refusal::Duplicate
     }
@@ -250,10 +250,10 @@ impl Handshaker {
         let precedence = DIAL_PRECEDENCE * self.lock_policy().slowdown;
         let is_dialing = dialed_at.is_some_and(|time| time.elapsed() < precedence);
         let replica_limit = if is_sibling { self.replica_count } else { MAX_REPLICA_COUNT as u8 };
-        if hello.network_id != *self.committee.network_id() {
+        if hello.network_id != *self.membership.config.network_id() {
             Err(Refusal::Network)
         } else if hello.listener != self.local
-            || !self.committee.contains(remote.member)
+            || !self.membership.registry.contains(remote.member)
             || remote.replica >= replica_limit
             || remote == self.local
         {
@@ -272,7 +272,7 @@ impl Handshaker {
     }
 
     fn get_key(&self, remote: NodeId) -> &PublicKey {
-        &self.committee.genesis().members[remote.member.index()].signing_key
+        &self.membership.config.genesis().members[remote.member.index()].signing_key
     }
 }
 

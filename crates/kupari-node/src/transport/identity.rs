@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberSet};
+use kupari_types::{MemberSet, Membership};
 use tokio::time::Instant;
 
 use super::NodeId;
@@ -105,12 +105,13 @@ impl Identities {
     /// Fails once a sibling, or more members than may lie, have refused `local` as a duplicate.
     pub fn check_unique(
         &self,
-        committee: &Committee,
+        membership: &Membership,
         local: NodeId,
     ) -> Result<(), DuplicateNodeError> {
         let members = &self.refusing_members;
-        if members.contains(local.member) || members.len() > committee.fault_tolerance() {
-            let member = committee.get_name(local.member).to_owned();
+        if members.contains(local.member) || members.len() > membership.committee.fault_tolerance()
+        {
+            let member = membership.registry.get_name(local.member).to_owned();
             return Err(DuplicateNodeError { member, replica: local.replica });
         }
         Ok(())

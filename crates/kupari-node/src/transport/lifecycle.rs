@@ -122,7 +122,8 @@ impl Transport {
         let handshaker = self.connector.handshaker.clone();
         let local = handshaker.local;
         let siblings = (0..handshaker.replica_count).filter(|&replica| replica != local.replica);
-        let peers = handshaker.committee.members().filter(|&member| member != local.member);
+        let peers =
+            handshaker.membership.registry.accounts().filter(|&member| member != local.member);
         for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
             self.restart_dialers(endpoint, Duration::ZERO);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kupari_pool::Lease;
 use kupari_protocol::scheduler::{CHUNK_BYTES, Class, FRAME_HEADER_BYTES, FrameHeader};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -32,7 +32,7 @@ struct PartialMessage {
 pub(super) async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
     limits: &Limits,
-    budget: Option<(PeerBudget, MemberId)>,
+    budget: Option<(PeerBudget, AccountId)>,
     eviction: &CancellationToken,
     deliver: impl Fn(Received),
 ) -> io::Result<Infallible> {

@@ -34,12 +34,12 @@ struct TestNode {
     _task: Task,
 }
 
-fn create_node_id(member: u16, replica: ReplicaId) -> NodeId {
-    NodeId { member: MemberId(member), replica }
+fn create_node_id(member: u32, replica: ReplicaId) -> NodeId {
+    NodeId { member: AccountId(member), replica }
 }
 
-fn create_peer(member: u16) -> Endpoint {
-    Endpoint::Peer(MemberId(member))
+fn create_peer(member: u32) -> Endpoint {
+    Endpoint::Peer(AccountId(member))
 }
 
 /// Returns the frames of `message`, which must not be empty.
@@ -78,14 +78,14 @@ impl Fixture {
         Routes { addresses: addresses.collect(), deny_list: DenyList::default() }
     }
 
-    fn start_transport(&self, member: u16, replica: ReplicaId) -> Transport {
-        let (node, index) = (create_node_id(member, replica), usize::from(member));
+    fn start_transport(&self, member: u32, replica: ReplicaId) -> Transport {
+        let (node, index) = (create_node_id(member, replica), (member as usize));
         let listener = self.listeners[index][usize::from(replica)].clone();
-        let (committee, keys) = (self.network.committee.clone(), &self.network.keys[index]);
-        Transport::start(committee, node, keys, listener, self.get_routes()).unwrap()
+        let (membership, keys) = (self.network.membership.clone(), &self.network.keys[index]);
+        Transport::start(membership, node, keys, listener, self.get_routes()).unwrap()
     }
 
-    fn start_follower(&self, member: u16, replica: ReplicaId) -> TestNode {
+    fn start_follower(&self, member: u32, replica: ReplicaId) -> TestNode {
         let mut transport = self.start_transport(member, replica);
         let (commands, mut command_receiver) = mpsc::unbounded_channel::<Command>();
         let (event_sender, events) = mpsc::channel(16);
@@ -102,7 +102,7 @@ impl Fixture {
     }
 
     /// Starts a leader that knows no address, so every link to it is one that the test dials.
-    fn start_listening_leader(&self, member: u16, replica: ReplicaId) -> TestNode {
+    fn start_listening_leader(&self, member: u32, replica: ReplicaId) -> TestNode {
         let (node, mut routes) = (self.start_follower(member, replica), self.get_routes());
         routes.addresses.iter_mut().for_each(Vec::clear);
         node.set_routes(routes);
@@ -110,7 +110,7 @@ impl Fixture {
         node
     }
 
-    fn start_leader(&self, member: u16, replica: ReplicaId) -> TestNode {
+    fn start_leader(&self, member: u32, replica: ReplicaId) -> TestNode {
         let node = self.start_follower(member, replica);
         node.set_leading(true);
         node

@@ -9,7 +9,7 @@ use kupari_node::http::{ApiConfig, Environment, Scope, create_token, serve_liste
 use kupari_protocol::api::{
     PaymentStatus, PaymentView, QueueRequest, Request, Response, Submission,
 };
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,7 +34,7 @@ impl Server {
     pub async fn start_with(config: ApiConfig) -> Self {
         let (token, record) = create_token("test", Scope::Admin);
         let (second_token, second_record) = create_token("second", Scope::Admin);
-        let (node, backend) = NodeHandle::new(TestNetwork::new(4, 0).committee, MemberId(0), 0);
+        let (node, backend) = NodeHandle::new(TestNetwork::new(4, 0).membership, AccountId(0), 0);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (config, environment) =

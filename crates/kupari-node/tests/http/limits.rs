@@ -8,7 +8,7 @@ use kupari_node::handle::Call;
 use kupari_node::http::ApiConfig;
 use kupari_protocol::api::{Cursor, RequestError, Response};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, Head, MemberId, Receipt};
+use kupari_types::{AccountId, Cut, Head, Receipt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -159,8 +159,8 @@ async fn search_reserves_memory_for_its_limit_until_it_ends() {
 
 /// Returns the status with which `server` answers for a receipt of `payment_count` payments.
 async fn fetch_receipt_status(server: &mut Server, payment_count: usize) -> u16 {
-    let (network, [payer, payee]) = (TestNetwork::new(4, 0), [0, 1].map(MemberId));
-    let mut cut = Cut::new(&network.committee);
+    let (network, [payer, payee]) = (TestNetwork::new(4, 0), [0, 1].map(AccountId));
+    let mut cut = Cut::new(&network.membership);
     let batch = network.pay(&mut cut, payer, &vec![(payee, 1); payment_count]);
     let receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), batch.payments(), payee);
     let request = server.create_request("/v1/receipts/member-0/1").bearer_auth(&server.token);

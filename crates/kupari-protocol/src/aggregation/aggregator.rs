@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Certificate, Digest, FairShare, MemberId, MemberSet, ShareLimits};
+use kupari_types::{AccountId, Batch, Certificate, Digest, FairShare, MemberSet, ShareLimits};
 
 use self::round::BundleRound;
 use self::suspects::Suspects;
@@ -50,9 +50,9 @@ struct Submission {
 
 pub(crate) struct Aggregator {
     /// The submissions of this step, with their senders.
-    unverified: Vec<(MemberId, Arc<Batch>)>,
+    unverified: Vec<(AccountId, Arc<Batch>)>,
     /// At most one batch per payer, with a verified signature.
-    queue: BTreeMap<MemberId, Submission>,
+    queue: BTreeMap<AccountId, Submission>,
     /// The cut version at which every queued batch was found to be behind.
     stalled_at_version: Option<u64>,
     rounds: Vec<BundleRound>,
@@ -78,7 +78,7 @@ pub(crate) struct Aggregator {
 
 impl Aggregator {
     pub fn new(step: &Step) -> Self {
-        let member_count = step.committee.member_count();
+        let member_count = step.membership.registry.account_count();
         Self {
             unverified: Vec::new(),
             queue: BTreeMap::new(),
@@ -102,7 +102,7 @@ impl Aggregator {
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        from: MemberId,
+        from: AccountId,
         batch: Arc<Batch>,
     ) -> Result<(), InvalidData> {
         check_payees(&batch)?;
@@ -135,12 +135,12 @@ impl Aggregator {
     fn verify_submissions(&mut self, step: &mut Step, chain: &mut Chain) {
         let submissions = std::mem::take(&mut self.unverified);
         let batches = submissions.iter().map(|(_, batch)| batch.as_ref());
-        let are_all_valid = Batch::verify_signatures(&step.committee, batches);
+        let are_all_valid = Batch::verify_signatures(&step.membership, batches);
         for (from, batch) in submissions {
             if step.peers.is_banned(from, step.now_ms()) {
                 continue;
             }
-            if are_all_valid || batch.signed().verify(&step.committee) {
+            if are_all_valid || batch.signed().verify(&step.membership) {
                 self.enqueue_batch(step, chain, from, batch);
             } else {
                 step.ban(from, "invalid payer signature");
@@ -152,7 +152,7 @@ impl Aggregator {
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        from: MemberId,
+        from: AccountId,
         batch: Arc<Batch>,
     ) {
         let payer = batch.header().payer;
@@ -169,7 +169,7 @@ impl Aggregator {
         self.stalled_at_version = None;
     }
 
-    pub fn handle_endorsement(&mut self, from: MemberId, root: &Digest, endorsement: Endorsement) {
+    pub fn handle_endorsement(&mut self, from: AccountId, root: &Digest, endorsement: Endorsement) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
             round.shares.add(from, endorsement);
         }
@@ -180,7 +180,7 @@ impl Aggregator {
         step: &mut Step,
         chain: &mut Chain,
         pacemaker: &Pacemaker,
-        from: MemberId,
+        from: AccountId,
         root: &Digest,
         objections: Vec<Objection>,
     ) -> Result<(), InvalidData> {
@@ -198,7 +198,7 @@ impl Aggregator {
         self.own_certificates.extract_if(.., |own| **own == *certificate).next()
     }
 
-    pub fn handle_deferral(&mut self, from: MemberId, root: &Digest, payers: &MemberSet) {
+    pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &MemberSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
             round.note_objection(from, payers.iter());
         }
@@ -275,10 +275,9 @@ impl Aggregator {
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             index += 1;
-            match round
-                .shares
-                .check_shares(&step.committee, &round.root, |signer| relay.is_recent_signer(signer))
-            {
+            match round.shares.check_shares(&step.membership, &round.root, |signer| {
+                relay.is_recent_signer(signer)
+            }) {
                 ShareCheck::Waiting => continue,
                 ShareCheck::Checked => {}
                 ShareCheck::Faulty(member) => step.ban(member, "invalid endorsement"),
@@ -371,7 +370,7 @@ impl Aggregator {
     }
 
     /// Returns whether the queued batch of `payer` is bundled apart.
-    fn is_isolated(&self, step: &Step, chain: &Chain, payer: MemberId) -> bool {
+    fn is_isolated(&self, step: &Step, chain: &Chain, payer: AccountId) -> bool {
         // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
         step.now_ms() < self.isolated_until_ms[payer.index()]
             || self.suspects.is_isolated(payer, step.now_ms())

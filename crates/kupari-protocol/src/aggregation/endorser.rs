@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
+use kupari_types::{AccountId, Batch, Certificate, FairShare, MerkleTree, Usage};
 
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
@@ -44,7 +44,7 @@ impl Progress {
 }
 
 struct HeldBundle {
-    aggregator: MemberId,
+    aggregator: AccountId,
     bundle: Arc<Bundle>,
     tree: MerkleTree,
     byte_count: usize,
@@ -89,7 +89,7 @@ impl Endorser {
         &mut self,
         step: &Step,
         pacemaker: &Pacemaker,
-        aggregator: MemberId,
+        aggregator: AccountId,
         bundle: Arc<Bundle>,
         received_ms: u64,
     ) -> Result<(), InvalidData> {
@@ -122,7 +122,7 @@ impl Endorser {
     /// Evicts bundles of the aggregators that hold much and send often, and of expected ones last.
     fn limit_memory(&mut self, step: &Step, ranking: &Ranking) {
         while self.bundles.iter().map(|held| held.byte_count).sum::<usize>() > MAX_HELD_BYTES {
-            let mut weights = BTreeMap::<MemberId, u64>::new();
+            let mut weights = BTreeMap::<AccountId, u64>::new();
             for held in &self.bundles {
                 let received_count = self.received_counts.get_units(step.now_ms(), held.aggregator);
                 *weights.entry(held.aggregator).or_default() +=
@@ -135,11 +135,11 @@ impl Endorser {
         }
     }
 
-    fn iter_from(&self, aggregator: MemberId) -> impl Iterator<Item = &HeldBundle> {
+    fn iter_from(&self, aggregator: AccountId) -> impl Iterator<Item = &HeldBundle> {
         self.bundles.iter().filter(move |held| held.aggregator == aggregator)
     }
 
-    fn evict_oldest(&mut self, aggregator: MemberId) {
+    fn evict_oldest(&mut self, aggregator: AccountId) {
         self.bundles.extract_if(.., |held| held.aggregator == aggregator).next();
     }
 
@@ -150,7 +150,7 @@ impl Endorser {
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        aggregator: MemberId,
+        aggregator: AccountId,
         certificate: &Arc<Certificate>,
         verified: Option<VerifiedCertificate>,
     ) -> Result<Option<CertifiedBundle>, InvalidData> {
@@ -280,7 +280,7 @@ impl HeldBundle {
         false
     }
 
-    fn list_heads(&self) -> Vec<(MemberId, u64)> {
+    fn list_heads(&self) -> Vec<(AccountId, u64)> {
         let headers = self.bundle.batches.iter().map(|batch| batch.header());
         headers.map(|header| (header.payer, header.index)).collect()
     }

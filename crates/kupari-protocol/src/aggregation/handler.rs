@@ -1,6 +1,6 @@
 //! Passes each [`AggregationMessage`] to the role that it concerns.
 
-use kupari_types::{Certificate, MemberId};
+use kupari_types::{AccountId, Certificate};
 
 use super::Aggregation;
 use super::message::AggregationMessage;
@@ -32,7 +32,7 @@ impl Aggregation {
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        from: MemberId,
+        from: AccountId,
         message: AggregationMessage,
     ) -> Result<Option<AggregationEvent>, InvalidData> {
         match message {
@@ -109,7 +109,7 @@ impl Aggregation {
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        aggregator: MemberId,
+        aggregator: AccountId,
         certificate: &Arc<Certificate>,
         time_ms: u64,
     ) -> Result<Option<CertificateOutcome>, InvalidData> {
@@ -134,7 +134,7 @@ impl Aggregation {
         // Byzantine members can keep certifying their own batches through the next aggregator. Their short
         // rounds would shrink the timeouts, and their signers would pass for honest ones.
         let has_honest_payer = bundle.find_batch(step.member).is_some()
-            || bundle.batches.len() > step.committee.fault_tolerance();
+            || bundle.batches.len() > step.membership.committee.fault_tolerance();
         let sets_pace = sets_turn && (is_selected || has_honest_payer || aggregator == step.member);
         tracing::trace!(
             aggregator = aggregator.0,

@@ -3,7 +3,7 @@
 //! A certificate may exist that only the payee has seen. Finishing the batch makes a second one,
 //! which lets everybody apply it, and brings conflicting locks together as evidence.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::ranking::Ranking;
 use crate::message::AggregationMessage;
@@ -38,8 +38,8 @@ impl LockCompleter {
             return;
         }
         self.next_scan_ms = step.schedule(step.tuning.finish_delay_ms / 2);
-        let member_count = step.committee.member_count();
-        for (payer, timer) in (0..).map(MemberId).zip(&mut self.timers) {
+        let member_count = step.membership.registry.account_count();
+        for (payer, timer) in (0..).map(AccountId).zip(&mut self.timers) {
             let Some(lock) = step.state().get_lock(payer) else { continue };
             let distance = (step.member.index() + member_count - payer.index()) % member_count;
             let delay_ms = step.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;

@@ -18,7 +18,7 @@
 //!   worked. It may be the first choice for several turns, and would cost every payer a timeout in each.
 //! - A payer that has timed out tries an aggregator that is serving others, wherever that one is ranked.
 
-use kupari_types::{Committee, Digest, Domain, MemberId};
+use kupari_types::{AccountId, Digest, Domain, Membership};
 
 use crate::aggregation::topology::Topology;
 use crate::chain::pacemaker::BUSY_BATCH_COUNT;
@@ -62,9 +62,9 @@ struct Candidate {
 
 pub(crate) struct Ranking {
     pub topology: Topology,
-    order: Vec<MemberId>,
+    order: Vec<AccountId>,
     candidates: Vec<Candidate>,
-    unanswered_probes: Vec<MemberId>,
+    unanswered_probes: Vec<AccountId>,
     next_probe_ms: u64,
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
@@ -75,24 +75,24 @@ pub(crate) struct Ranking {
 
 /// Returns the members in the order of their turns as aggregator. No member can choose this
 /// permutation alone, so Byzantine members are rarely adjacent.
-pub fn rank_aggregators(committee: &Committee) -> Vec<MemberId> {
-    let mut order: Vec<MemberId> = committee.members().collect();
+pub fn rank_aggregators(membership: &Membership) -> Vec<AccountId> {
+    let mut order: Vec<AccountId> = membership.registry.accounts().collect();
     order.sort_by_cached_key(|member| {
-        Digest::compute(Domain::AggregatorRanking, &(committee.network_id(), member))
+        Digest::compute(Domain::AggregatorRanking, &(membership.config.network_id(), member))
     });
     order
 }
 
 impl Ranking {
-    pub fn new(committee: &Committee) -> Self {
-        let order = rank_aggregators(committee);
+    pub fn new(membership: &Membership) -> Self {
+        let order = rank_aggregators(membership);
         Self {
             topology: Topology::new(order.len()),
             candidates: vec![Candidate::default(); order.len()],
             order,
             unanswered_probes: Vec::new(),
             next_probe_ms: 0,
-            clock: LedgerClock::new(committee),
+            clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
         }
@@ -132,7 +132,7 @@ impl Ranking {
     }
 
     /// Iterates over the reachable members that take turns, from the one whose turn was `turns_ago`.
-    fn iter_reachable(&self, step: &Step, turns_ago: u64) -> impl Iterator<Item = MemberId> {
+    fn iter_reachable(&self, step: &Step, turns_ago: u64) -> impl Iterator<Item = AccountId> {
         let turn = self.get_turn(step).saturating_sub(turns_ago);
         let (earlier, later) = self.order.split_at((turn % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
@@ -142,7 +142,7 @@ impl Ranking {
     }
 
     /// Returns whether nothing speaks against `member` as an aggregator.
-    pub fn is_usable(&self, step: &Step, member: MemberId) -> bool {
+    pub fn is_usable(&self, step: &Step, member: AccountId) -> bool {
         let penalty = self.get_penalty(step, member);
         let has_failed = penalty.is_late() || self.candidates[member.index()].has_failed_probe;
         step.peers.is_reachable(member, step.now_ms())
@@ -151,16 +151,16 @@ impl Ranking {
     }
 
     /// Iterates over the usable aggregators, best first.
-    pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = MemberId> {
+    pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
         self.iter_reachable(step, 0).filter(|&member| self.is_usable(step, member))
     }
 
-    pub fn select_aggregator(&self, step: &Step) -> MemberId {
+    pub fn select_aggregator(&self, step: &Step) -> AccountId {
         self.iter_usable(step).next().unwrap_or(step.member)
     }
 
     /// Returns the best of the next usable aggregators that has lately served many payers.
-    pub fn find_busy_aggregator(&self, step: &Step) -> Option<MemberId> {
+    pub fn find_busy_aggregator(&self, step: &Step) -> Option<AccountId> {
         self.iter_reachable(step, 0).take(EXPECTED_COUNT).find(|&member| {
             step.now_ms() < self.candidates[member.index()].busy_until_ms
                 && self.is_usable(step, member)
@@ -168,12 +168,12 @@ impl Ranking {
     }
 
     /// Returns whether honest payers are likely to be using `member`.
-    pub fn is_expected(&self, step: &Step, member: MemberId) -> bool {
+    pub fn is_expected(&self, step: &Step, member: AccountId) -> bool {
         self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
             || member == self.select_aggregator(step)
     }
 
-    fn get_penalty(&self, step: &Step, member: MemberId) -> Penalty {
+    fn get_penalty(&self, step: &Step, member: AccountId) -> Penalty {
         let (penalty, turn) = (self.candidates[member.index()].penalty, self.get_turn(step));
         if penalty.turn == turn {
             return penalty;
@@ -183,12 +183,12 @@ impl Ranking {
         Penalty { turn, late_until_turn, ..Penalty::default() }
     }
 
-    fn update_penalty(&mut self, step: &Step, member: MemberId) -> &mut Penalty {
+    fn update_penalty(&mut self, step: &Step, member: AccountId) -> &mut Penalty {
         self.candidates[member.index()].penalty = self.get_penalty(step, member);
         &mut self.candidates[member.index()].penalty
     }
 
-    pub fn mark_late(&mut self, step: &Step, member: MemberId) {
+    pub fn mark_late(&mut self, step: &Step, member: AccountId) {
         tracing::debug!(aggregator = member.0, "an aggregator is late");
         // In an outage every aggregator is late.
         let has_recent_certificate =
@@ -198,12 +198,12 @@ impl Ranking {
         penalty.late_until_turn = penalty.turn + turn_count;
     }
 
-    pub fn mark_stalling(&mut self, step: &Step, member: MemberId) {
+    pub fn mark_stalling(&mut self, step: &Step, member: AccountId) {
         tracing::debug!(aggregator = member.0, "an aggregator is stalling");
         self.update_penalty(step, member).is_stalling = true;
     }
 
-    pub fn is_stalling(&self, step: &Step, member: MemberId) -> bool {
+    pub fn is_stalling(&self, step: &Step, member: AccountId) -> bool {
         self.get_penalty(step, member).is_stalling
     }
 
@@ -213,7 +213,7 @@ impl Ranking {
         &mut self,
         step: &Step,
         pacemaker: &Pacemaker,
-        aggregator: MemberId,
+        aggregator: AccountId,
         bundle: &Bundle,
     ) {
         if bundle.batches.len() >= BUSY_BATCH_COUNT {
@@ -222,7 +222,7 @@ impl Ranking {
         }
         let penalty = self.update_penalty(step, aggregator);
         // More than f payers include an honest one, to which the rounds did not seem stretched.
-        let has_honest_payer = bundle.batches.len() > step.committee.fault_tolerance();
+        let has_honest_payer = bundle.batches.len() > step.membership.committee.fault_tolerance();
         let can_return = if penalty.is_stalling { has_honest_payer } else { penalty.is_late() };
         if can_return && penalty.return_count < MAX_RETURN_COUNT {
             (penalty.late_until_turn, penalty.is_stalling) = (0, false);
@@ -230,7 +230,7 @@ impl Ranking {
         }
     }
 
-    pub fn handle_probe_reply(&mut self, from: MemberId, is_serving: bool) {
+    pub fn handle_probe_reply(&mut self, from: AccountId, is_serving: bool) {
         self.unanswered_probes.retain(|&probed| probed != from);
         self.candidates[from.index()].has_failed_probe = !is_serving;
     }

@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Certificate, Digest, MemberId, MemberSet, RateLimit};
+use kupari_types::{AccountId, Certificate, Digest, MemberSet, RateLimit};
 
 use self::announced::Announced;
 use self::byte_rate::ByteRate;
@@ -88,7 +88,7 @@ pub(crate) struct Relay {
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
     /// In bytes, by expected aggregator. The others share one.
-    work_limits: BTreeMap<Option<MemberId>, RateLimit>,
+    work_limits: BTreeMap<Option<AccountId>, RateLimit>,
     forwarding_limits: ForwardingLimits,
 }
 
@@ -103,7 +103,7 @@ impl Relay {
     }
 
     /// Returns whether `member` was running, quick and sending valid shares lately. Only a hint.
-    pub fn is_recent_signer(&self, member: MemberId) -> bool {
+    pub fn is_recent_signer(&self, member: AccountId) -> bool {
         self.recent_signers.iter().any(|signers| signers.contains(member))
     }
 
@@ -145,7 +145,7 @@ impl Relay {
     }
 
     /// Returns the bundle to send to `from`, unless it has asked before.
-    pub fn handle_fetch(&mut self, from: MemberId, digest: &Digest) -> Option<Arc<Bundle>> {
+    pub fn handle_fetch(&mut self, from: AccountId, digest: &Digest) -> Option<Arc<Bundle>> {
         let served = self.served.iter_mut().find(|served| served.digest == *digest)?;
         served.requesters.insert(from).then(|| served.bundle.clone())
     }
@@ -154,7 +154,7 @@ impl Relay {
     pub fn handle_missing_shards(
         &mut self,
         now_ms: u64,
-        from: MemberId,
+        from: AccountId,
         digest: &Digest,
         mask: u64,
     ) {
@@ -170,13 +170,13 @@ impl Relay {
         step: &mut Step,
         pacemaker: &Pacemaker,
         ranking: &Ranking,
-        aggregator: MemberId,
+        aggregator: AccountId,
         notice: Arc<BundleNotice>,
         task: Option<Box<RelayTask>>,
     ) -> Result<(), InvalidData> {
         let collector =
             ShardCollector::new(&notice.layout).ok_or(InvalidData("malformed bundle notice"))?;
-        let verify_shards = |task| verify_task(&step.committee, &notice.layout, task);
+        let verify_shards = |task| verify_task(&step.membership, &notice.layout, task);
         let task_shards = task.as_deref().map(verify_shards).transpose()?.unwrap_or_default();
         let is_expected = ranking.is_expected(step, aggregator);
         if is_expected {
@@ -242,7 +242,7 @@ impl Relay {
     fn admit_work(
         &mut self,
         step: &Step,
-        expected_aggregator: Option<MemberId>,
+        expected_aggregator: Option<AccountId>,
         layout: &ShardLayout,
         task: Option<&RelayTask>,
     ) -> bool {
@@ -265,7 +265,7 @@ impl Relay {
         is_admitted
     }
 
-    pub fn handle_shard(&mut self, step: &mut Step, from: MemberId, shard: Shard) {
+    pub fn handle_shard(&mut self, step: &mut Step, from: AccountId, shard: Shard) {
         let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
@@ -282,7 +282,7 @@ impl Relay {
         }
         self.early_shards.insert(
             step.now_ms(),
-            step.committee.member_count(),
+            step.membership.registry.account_count(),
             from,
             shard,
             byte_count,
@@ -297,7 +297,7 @@ impl Relay {
     /// Keeps `certificate` if its bundle is still on the way. Returns whether it did.
     pub fn defer_certificate(
         &mut self,
-        aggregator: MemberId,
+        aggregator: AccountId,
         certificate: &Arc<Certificate>,
         time_ms: u64,
     ) -> bool {
@@ -340,20 +340,21 @@ mod tests {
     fn full_bundle_of_narrow_rows_is_accepted_from_an_honest_aggregator() {
         let network = TestNetwork::new(300, 1 << 20);
         let mut step = Step::from_test_network(&network);
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
-        let members: Vec<_> = network.committee.members().collect();
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
+        let members: Vec<_> = network.membership.registry.accounts().collect();
         members.iter().for_each(|&member| step.peers.set_connected(member, true));
-        let mut cut = Cut::new(&network.committee);
+        let mut cut = Cut::new(&network.membership);
         // 14 + 9 + 1 bits are 3 bytes in a `PaymentList`, and 9 + 16 bits when packed.
         let create_batch = |payer| {
-            network.pay(&mut cut, MemberId(payer), &[]);
-            let batch = network.create_batch(&cut, MemberId(payer), &[(MemberId(299), 1); 16_384]);
+            network.pay(&mut cut, AccountId(payer), &[]);
+            let batch =
+                network.create_batch(&cut, AccountId(payer), &[(AccountId(299), 1); 16_384]);
             cut.check_extension(&batch).unwrap();
             Arc::new(batch)
         };
         let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
         assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
-        let ranking = Ranking::new(&network.committee);
+        let ranking = Ranking::new(&network.membership);
         Relay::default().send_shards(&mut step, &ranking, &bundle).expect("enough relays");
         let notice = step.effects.iter().find_map(|effect| match effect {
             Effect::SendPeer {
@@ -368,7 +369,7 @@ mod tests {
             &mut step,
             pacemaker,
             &ranking,
-            MemberId(200),
+            AccountId(200),
             notice,
             None,
         );

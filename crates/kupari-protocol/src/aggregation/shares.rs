@@ -1,11 +1,11 @@
 //! Turns unverified endorsements of one bundle into a certificate.
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Committee, Digest, MemberId, MemberSet};
+use kupari_types::{AccountId, Digest, MemberSet, Membership};
 
 use crate::chain::verified::{VerifiedCertificate, VerifiedShares};
 
-type Share = (MemberId, Endorsement);
+type Share = (AccountId, Endorsement);
 
 /// Shares are added up in chunks as they arrive. Decoding a quorum's shares takes longer than the
 /// pairing check, and every member waits while the aggregator does it.
@@ -17,7 +17,7 @@ pub(crate) enum ShareCheck {
     /// A group was checked, and there is more to do.
     Checked,
     /// This member's share is invalid.
-    Faulty(MemberId),
+    Faulty(AccountId),
     Certified(VerifiedCertificate),
 }
 
@@ -39,13 +39,13 @@ pub(crate) struct ShareCollector {
 }
 
 impl ShareCollector {
-    pub fn add(&mut self, from: MemberId, endorsement: Endorsement) {
+    pub fn add(&mut self, from: AccountId, endorsement: Endorsement) {
         if self.senders.insert(from) {
             self.unchecked.push((from, endorsement));
         }
     }
 
-    pub fn has_share(&self, member: MemberId) -> bool {
+    pub fn has_share(&self, member: AccountId) -> bool {
         self.senders.contains(member)
     }
 
@@ -57,21 +57,21 @@ impl ShareCollector {
     /// that `is_likely_valid` make a quorum, they go first.
     pub fn check_shares(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         root: &Digest,
-        is_likely_valid: impl Fn(MemberId) -> bool,
+        is_likely_valid: impl Fn(AccountId) -> bool,
     ) -> ShareCheck {
         let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root));
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
-            if verified.signer_count() + likely_count >= committee.quorum_size() {
+            if verified.signer_count() + likely_count >= membership.committee.quorum_size() {
                 let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
                 self.suspect_groups.push(likely_shares.collect());
                 self.chunk_sums.clear();
             }
         }
-        let verifier = committee.verifier();
+        let verifier = membership.registry.verifier();
         let add_shares = |shares: &[Share]| {
             verifier.aggregate_endorsements(&shares.iter().map(|share| share.1).collect::<Vec<_>>())
         };
@@ -80,7 +80,8 @@ impl ShareCollector {
         self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
         let is_chunk_due =
             !self.chunk_sums.is_empty() && (self.has_failed_check || verified.signer_count() == 0);
-        let has_quorum = self.senders.len() - self.faulty_count >= committee.quorum_size();
+        let has_quorum =
+            self.senders.len() - self.faulty_count >= membership.committee.quorum_size();
         if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
             return ShareCheck::Waiting;
         }
@@ -93,7 +94,7 @@ impl ShareCollector {
             }
         };
         let signers = MemberSet::from_iter(group.iter().map(|&(signer, _)| signer));
-        let is_valid = sum.is_some_and(|sum| verified.add_group(committee, &signers, sum));
+        let is_valid = sum.is_some_and(|sum| verified.add_group(membership, &signers, sum));
         self.has_failed_check |= !is_valid;
         match *group {
             _ if is_valid => {}
@@ -111,7 +112,7 @@ impl ShareCollector {
                 return ShareCheck::Checked;
             }
         }
-        verified.create_certificate(committee).map_or(ShareCheck::Checked, ShareCheck::Certified)
+        verified.create_certificate(membership).map_or(ShareCheck::Checked, ShareCheck::Certified)
     }
 }
 
@@ -123,34 +124,34 @@ mod tests {
 
     use super::*;
 
-    const MEMBER_COUNT: u16 = 100;
+    const MEMBER_COUNT: u32 = 100;
 
-    fn is_faulty(member: MemberId) -> bool {
+    fn is_faulty(member: AccountId) -> bool {
         member.0 % 3 == 1
     }
 
     /// Adds the shares of `senders` in that order, after `step_count` steps each. Returns the number
     /// of checks before and after the last share.
     fn count_checks(
-        senders: impl Iterator<Item = MemberId>,
+        senders: impl Iterator<Item = AccountId>,
         has_hint: bool,
         step_count: usize,
     ) -> (usize, usize) {
-        let (network, root) = (TestNetwork::new(MEMBER_COUNT.into(), 0), Digest::default());
-        let (committee, mut collector) = (&network.committee, ShareCollector::default());
+        let (network, root) = (TestNetwork::new(MEMBER_COUNT as usize, 0), Digest::default());
+        let (membership, mut collector) = (&network.membership, ShareCollector::default());
         let is_likely_valid = |member| has_hint && !is_faulty(member);
-        let message = Certificate::get_endorsed_message(committee, &root);
+        let message = Certificate::get_endorsed_message(membership, &root);
         let mut early_count = 0;
         for member in senders {
             let steps =
-                (0..step_count).map(|_| collector.check_shares(committee, &root, is_likely_valid));
+                (0..step_count).map(|_| collector.check_shares(membership, &root, is_likely_valid));
             early_count += steps.filter(|step| !matches!(step, ShareCheck::Waiting)).count();
             let signed = if is_faulty(member) { &root } else { &message };
             collector.add(member, network.keys[member.index()].endorse(signed));
         }
         let is_certified =
-            |_: &usize| match collector.check_shares(committee, &root, is_likely_valid) {
-                ShareCheck::Certified(certificate) => certificate.verify(committee).is_ok(),
+            |_: &usize| match collector.check_shares(membership, &root, is_likely_valid) {
+                ShareCheck::Certified(certificate) => certificate.verify(membership).is_ok(),
                 _ => false,
             };
         (early_count, (1..1_000).find(is_certified).expect("a certificate"))
@@ -158,20 +159,20 @@ mod tests {
 
     #[test]
     fn valid_shares_take_two_checks() {
-        let senders = (0..MEMBER_COUNT).map(MemberId).filter(|&member| !is_faulty(member));
+        let senders = (0..MEMBER_COUNT).map(AccountId).filter(|&member| !is_faulty(member));
         assert_eq!(count_checks(senders, false, 1), (1, 1));
     }
 
     #[test]
     fn invalid_shares_are_found_while_the_valid_ones_arrive() {
-        let mut senders = Vec::from_iter((0..MEMBER_COUNT).map(MemberId));
+        let mut senders = Vec::from_iter((0..MEMBER_COUNT).map(AccountId));
         senders.sort_by_key(|&member| !is_faulty(member));
         assert_eq!(count_checks(senders.into_iter(), false, 1).1, 1);
     }
 
     #[test]
     fn invalid_shares_of_members_outside_recent_certificates_do_not_delay_the_next() {
-        assert_eq!(count_checks((0..MEMBER_COUNT).map(MemberId), true, 0).1, 2);
-        assert!(count_checks((0..MEMBER_COUNT).map(MemberId), false, 0).1 > 20);
+        assert_eq!(count_checks((0..MEMBER_COUNT).map(AccountId), true, 0).1, 2);
+        assert!(count_checks((0..MEMBER_COUNT).map(AccountId), false, 0).1 > 20);
     }
 }

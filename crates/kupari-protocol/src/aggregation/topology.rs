@@ -15,7 +15,7 @@ mod reporter;
 
 use std::sync::Arc;
 
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 
 pub(crate) use self::reporter::{LinkReporter, LocalConditions};
 use crate::message::{Distance, LinkQuality, LinkReport};
@@ -49,21 +49,21 @@ pub(crate) struct Topology {
 /// The reachable peers, as sources of repair.
 pub(crate) struct RepairSources<'a> {
     /// The nearest ones. Empty only if `all` is.
-    pub near: Vec<MemberId>,
-    pub all: Vec<MemberId>,
+    pub near: Vec<AccountId>,
+    pub all: Vec<AccountId>,
     min_distances: &'a [[Option<Distance>; 2]],
 }
 
 impl RepairSources<'_> {
     /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
-    pub fn get_base_round_trip_ms(&self, peer: MemberId) -> u32 {
+    pub fn get_base_round_trip_ms(&self, peer: AccountId) -> u32 {
         self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
     }
 
     /// Returns the peers that are not near, or all if there is none.
-    pub fn list_far_peers(&self) -> Vec<MemberId> {
+    pub fn list_far_peers(&self) -> Vec<AccountId> {
         let near: MemberSet = self.near.iter().copied().collect();
-        let is_far = |peer: &MemberId| !near.contains(*peer) || self.near.len() == self.all.len();
+        let is_far = |peer: &AccountId| !near.contains(*peer) || self.near.len() == self.all.len();
         self.all.iter().copied().filter(is_far).collect()
     }
 }
@@ -90,7 +90,7 @@ impl Topology {
         }
     }
 
-    pub fn set_round_trip(&mut self, peer: MemberId, round_trip_ms: u32) {
+    pub fn set_round_trip(&mut self, peer: AccountId, round_trip_ms: u32) {
         let distance = Distance::from_ms(round_trip_ms);
         self.distances[peer.index()] = distance;
         let [current, _] = &mut self.min_distances[peer.index()];
@@ -109,7 +109,7 @@ impl Topology {
 
     pub fn store_report(
         &mut self,
-        member: MemberId,
+        member: AccountId,
         report: Arc<LinkReport>,
     ) -> Result<(), InvalidData> {
         if report.distances.len() != self.distances.len() {
@@ -122,29 +122,29 @@ impl Topology {
         Ok(())
     }
 
-    pub fn get_report(&self, member: MemberId) -> Option<&Arc<LinkReport>> {
+    pub fn get_report(&self, member: AccountId) -> Option<&Arc<LinkReport>> {
         self.reports[member.index()].as_ref().map(|stored| &stored.report)
     }
 
     /// Returns the quality that `member` has published, or the best one if it has published none.
-    pub fn get_quality(&self, member: MemberId) -> LinkQuality {
+    pub fn get_quality(&self, member: AccountId) -> LinkQuality {
         self.get_report(member).map(|report| report.quality).unwrap_or_default()
     }
 
     /// Returns whether `member` takes its turns as aggregator. All do if the members with good links
     /// are so few that none of them need be honest.
-    pub fn takes_turns(&self, member: MemberId) -> bool {
+    pub fn takes_turns(&self, member: AccountId) -> bool {
         self.get_quality(member) == LinkQuality::Good || 3 * self.good_count < self.reports.len()
     }
 
     /// Returns whether `member` reports bandwidth to spare for others.
-    pub fn has_spare_bandwidth(&self, member: MemberId) -> bool {
+    pub fn has_spare_bandwidth(&self, member: AccountId) -> bool {
         self.get_report(member).is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
     }
 
     /// Returns the larger of the round trips that `first` and `second` report for their link.
-    pub fn get_distance_ms(&self, first: MemberId, second: MemberId) -> u32 {
-        let get_reported = |from: MemberId, to: MemberId| {
+    pub fn get_distance_ms(&self, first: AccountId, second: AccountId) -> u32 {
+        let get_reported = |from: AccountId, to: AccountId| {
             self.get_report(from).map(|report| report.distances[to.index()])
         };
         get_reported(first, second).max(get_reported(second, first)).unwrap_or_default().as_ms()
@@ -152,8 +152,8 @@ impl Topology {
 
     /// Finds the nearest of the `reachable_peers` by this member's own measurements. Those without
     /// spare bandwidth are omitted, unless no other is as near.
-    pub fn list_repair_sources(&self, reachable_peers: Vec<MemberId>) -> RepairSources<'_> {
-        let get_distance_ms = |peer: &MemberId| match self.distances[peer.index()].as_ms() {
+    pub fn list_repair_sources(&self, reachable_peers: Vec<AccountId>) -> RepairSources<'_> {
+        let get_distance_ms = |peer: &AccountId| match self.distances[peer.index()].as_ms() {
             0 => Distance::from_ms(u32::MAX).as_ms(),
             measured_ms => measured_ms,
         };
@@ -180,17 +180,17 @@ mod tests {
     #[test]
     fn member_cannot_report_itself_nearer_than_its_peer_measures() {
         let mut topology = Topology::new(2);
-        topology.store_report(MemberId(0), create_report(&[0, 180], LinkQuality::Good)).unwrap();
-        topology.store_report(MemberId(1), create_report(&[1, 0], LinkQuality::Good)).unwrap();
-        assert_eq!(topology.get_distance_ms(MemberId(1), MemberId(0)), 180);
+        topology.store_report(AccountId(0), create_report(&[0, 180], LinkQuality::Good)).unwrap();
+        topology.store_report(AccountId(1), create_report(&[1, 0], LinkQuality::Good)).unwrap();
+        assert_eq!(topology.get_distance_ms(AccountId(1), AccountId(0)), 180);
         assert!(
-            topology.store_report(MemberId(1), create_report(&[1], LinkQuality::Good)).is_err()
+            topology.store_report(AccountId(1), create_report(&[1], LinkQuality::Good)).is_err()
         );
     }
 
     #[test]
     fn base_round_trip_excludes_queueing_delay_and_follows_a_longer_route() {
-        let (mut topology, peer) = (Topology::new(2), MemberId(1));
+        let (mut topology, peer) = (Topology::new(2), AccountId(1));
         for (period, round_trip_ms, expected_ms) in
             [(0, 80, 80), (0, 500, 80), (1, 500, 80), (1, 120, 80), (2, 500, 120), (2, 12, 12)]
         {
@@ -203,12 +203,12 @@ mod tests {
 
     #[test]
     fn near_peers_exclude_distant_unmeasured_and_low_bandwidth_ones() {
-        let (mut topology, peers) = (Topology::new(7), Vec::from_iter((1..7).map(MemberId)));
+        let (mut topology, peers) = (Topology::new(7), Vec::from_iter((1..7).map(AccountId)));
         for (&peer, round_trip_ms) in peers.iter().zip([80, 2, 9, 1, 3]) {
             topology.set_round_trip(peer, round_trip_ms);
             let quality = if peer.0 == 4 { LinkQuality::LowBandwidth } else { LinkQuality::Good };
             topology.store_report(peer, create_report(&[1; 7], quality)).unwrap();
         }
-        assert_eq!(topology.list_repair_sources(peers).near, [2, 5, 3].map(MemberId));
+        assert_eq!(topology.list_repair_sources(peers).near, [2, 5, 3].map(AccountId));
     }
 }

@@ -1,7 +1,7 @@
 //! The event feed: its cursors and what it reports.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{AccountId, Remittance};
 
 use super::{PaymentView, Statement};
 use crate::history::HistoryPosition;
@@ -82,11 +82,11 @@ impl Event {
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum EventBody {
     /// An incoming payment is saved. `remittance` is `None` if the payer withheld it.
-    Received { payer: MemberId, sequence: u64, amount: u64, remittance: Option<Remittance> },
+    Received { payer: AccountId, sequence: u64, amount: u64, remittance: Option<Remittance> },
     /// Incoming payments are saved, but only their sum is known.
     Missing(MissingRange),
     /// The remittance of a payment whose amount an earlier `Received` or `Missing` has reported.
-    DetailsReceived { payer: MemberId, sequence: u64, amount: u64, remittance: Remittance },
+    DetailsReceived { payer: AccountId, sequence: u64, amount: u64, remittance: Remittance },
     /// Outgoing payments that the member forgot are saved, but only their sum is known.
     Unrecovered(MissingRange),
     /// An outgoing payment is saved or failed.
@@ -131,7 +131,7 @@ pub struct FeedCorrection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum FeedSum {
     /// The member's saved payments to this payee.
-    Outgoing(MemberId),
+    Outgoing(AccountId),
     /// The changes of this kind, which is no reversal, less their reversals.
     Account(AccountChangeKind),
 }
@@ -216,7 +216,7 @@ pub struct BalanceCrossing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MissingRange {
     /// The other member.
-    pub counterparty: MemberId,
+    pub counterparty: AccountId,
     /// The first sequence number that one of the payments may have.
     pub first_sequence: u64,
     /// The last sequence number that one of the payments may have.

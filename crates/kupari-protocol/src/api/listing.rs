@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::Term;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::{PaymentView, RequestError};
 use crate::history::HistoryPosition;
@@ -40,7 +40,7 @@ pub struct Listing {
     pub sent_totals: Vec<u64>,
     /// The payees of the saved payments that the history may lack since a rollback, each with whether
     /// an operator has reconciled them.
-    pub unrecovered_payees: Vec<(MemberId, bool)>,
+    pub unrecovered_payees: Vec<(AccountId, bool)>,
     /// For a [`QueueRequest::SubmitChecked`](super::QueueRequest::SubmitChecked) that relies on a later search.
     pub check_version: CheckVersion,
 }
@@ -51,8 +51,8 @@ pub type CheckVersion = (Term, u64);
 impl Listing {
     /// Fails if the history may lack a saved payment to `payee`. With `None`, it considers every payee
     /// that is not reconciled.
-    pub fn check_recovered(&self, payee: Option<MemberId>) -> Result<(), RequestError> {
-        let is_selected = |&(other, is_reconciled): &(MemberId, bool)| {
+    pub fn check_recovered(&self, payee: Option<AccountId>) -> Result<(), RequestError> {
+        let is_selected = |&(other, is_reconciled): &(AccountId, bool)| {
             payee.map_or(!is_reconciled, |payee| payee == other)
         };
         match self.unrecovered_payees.iter().any(is_selected) {

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::text::{is_equivalent, normalize_text};
-use kupari_types::{Committee, MAX_ID_BYTES, MemberId, REMITTANCE_TEXTS, Remittance};
+use kupari_types::{AccountId, MAX_ID_BYTES, Membership, REMITTANCE_TEXTS, Remittance};
 
 const MAX_METADATA_ENTRIES: usize = 16;
 const MAX_METADATA_BYTES: usize = 1_024;
@@ -16,8 +16,8 @@ const MAX_METADATA_BYTES: usize = 1_024;
 pub struct PaymentRequest {
     /// The idempotency key and the texts for the payee.
     pub remittance: Remittance,
-    /// Another member, or [`Committee::ledger_payee`] for a withdrawal.
-    pub payee: MemberId,
+    /// Another member, or [`Membership::ledger_payee`] for a withdrawal.
+    pub payee: AccountId,
     /// Minor units.
     pub amount: u64,
     /// What only the paying member sees.
@@ -147,12 +147,12 @@ impl PaymentOptions {
 
 impl PaymentRequest {
     /// Checks the fields of a payment by `payer`.
-    pub fn validate(&self, committee: &Committee, payer: MemberId) -> Result<(), PaymentError> {
+    pub fn validate(&self, membership: &Membership, payer: AccountId) -> Result<(), PaymentError> {
         if !(1..=MAX_ID_BYTES).contains(&self.remittance.id.len()) {
             Err(PaymentError::InvalidId)
         } else if let Some((field, max_chars)) = self.remittance.find_long_text() {
             Err(PaymentError::TextTooLong { field: field.to_owned(), max_chars: max_chars as u32 })
-        } else if self.payee == payer || self.payee > committee.ledger_payee() {
+        } else if self.payee == payer || self.payee > membership.config.ledger_payee() {
             Err(PaymentError::InvalidPayee)
         } else if self.amount == 0 {
             Err(PaymentError::InvalidAmount)

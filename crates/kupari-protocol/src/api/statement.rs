@@ -1,14 +1,14 @@
 //! The member's own part of each settlement.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::Settlement;
 
 /// What one settlement adds to the one before it, for one member.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     /// The member.
-    pub member: MemberId,
+    pub member: AccountId,
     /// The settlement of the previous statement, or `None` for genesis.
     pub opening: Option<Settlement>,
     /// The settlement that has the statement's number.
@@ -31,7 +31,7 @@ impl Statement {
     }
 
     /// Returns the sequence numbers of `payer` that belong to this statement.
-    pub fn get_sequences(&self, payer: MemberId) -> std::ops::Range<u64> {
+    pub fn get_sequences(&self, payer: AccountId) -> std::ops::Range<u64> {
         let get_end = |settlement: &Settlement| settlement.pairs[payer.index()].next_sequence;
         self.opening.as_ref().map_or(0, get_end)..get_end(&self.closing)
     }

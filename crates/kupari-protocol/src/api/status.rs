@@ -1,7 +1,7 @@
 //! Whether the member can pay and endorse, and what it waits for.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::MissingRange;
 use crate::message::LinkQuality;
@@ -24,11 +24,11 @@ pub struct MemberStatus {
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
     /// The members that are not connected.
-    pub absent_members: Vec<MemberId>,
+    pub absent_members: Vec<AccountId>,
     /// What the member has measured about its links.
     pub link_quality: LinkQuality,
     /// The member to which the next batch goes.
-    pub aggregator: MemberId,
+    pub aggregator: AccountId,
     /// The sequence number after the member's last saved one.
     pub next_sequence: u64,
     /// The number of queued payments.

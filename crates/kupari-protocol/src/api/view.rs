@@ -1,7 +1,7 @@
 //! An accepted payment and its progress.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{AccountId, Remittance};
 
 use super::{SparseOptions, StatementId};
 
@@ -11,7 +11,7 @@ pub struct PaymentView {
     /// The id and reference.
     pub remittance: Remittance,
     /// The payee.
-    pub payee: MemberId,
+    pub payee: AccountId,
     /// Minor units.
     pub amount: u64,
     /// The options of the request. The defaults, if they were lost with the member's disks.

@@ -6,7 +6,7 @@
 //! The ledger signs a height only after its mirror has confirmed it. So no header that the member has
 //! endorsed names a later block, and no other member has to confirm the answer.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::HeightAnswer;
 use rand::RngExt;
 
@@ -38,8 +38,9 @@ impl HeightQuery {
         self.ledger_height.filter(|&height| {
             state.ledger().height <= height
                 && step
-                    .committee
-                    .members()
+                    .membership
+                    .registry
+                    .accounts()
                     .all(|payer| state.cut().get_block_height(payer) <= height)
         })
     }
@@ -62,7 +63,7 @@ impl Abstainer {
 
     pub fn advance(&mut self, step: &mut Step) {
         let Some(abstention) = step.state().abstention() else { return };
-        if step.committee.quorum_size() == step.committee.member_count() {
+        if step.membership.committee.quorum_size() == step.membership.registry.account_count() {
             // No header could be certified. Such a committee tolerates no Byzantine member, so the
             // other members' locks are enough.
             return step.record(ChainRecord::SetAbstention(None));
@@ -96,20 +97,21 @@ impl Abstainer {
 }
 
 /// Iterates over the connected payers on which the member abstains. An offline one needs no vote.
-pub(crate) fn iter_awaited_payers(step: &Step) -> impl Iterator<Item = MemberId> {
+pub(crate) fn iter_awaited_payers(step: &Step) -> impl Iterator<Item = AccountId> {
     step.state().iter_abstained_payers().filter(|&payer| step.peers.is_connected(payer))
 }
 
 /// Returns whether the member abstains on a payer that is expected to name a later block soon.
 /// Once the request is overdue, up to f other payers count as ignoring it.
 pub(crate) fn is_abstention_ending(step: &Step) -> bool {
-    let (state, committee) = (step.state(), &step.committee);
+    let (state, membership) = (step.state(), &step.membership);
     let grace_ms = GRACE_INTERVAL_COUNT as u64 * step.tuning.gossip_ms;
     // The first block after the rollback can be named once the second exists.
-    let block_count = 2 + grace_ms.div_ceil(committee.genesis().parameters.block_interval_ms);
+    let block_count =
+        2 + grace_ms.div_ceil(membership.config.genesis().parameters.block_interval_ms);
     let is_overdue = (state.get_abstention_height())
         .is_some_and(|height| state.ledger().height.saturating_sub(height) >= block_count);
-    let ignored_count = if is_overdue { committee.fault_tolerance() } else { 0 };
+    let ignored_count = if is_overdue { membership.committee.fault_tolerance() } else { 0 };
     iter_awaited_payers(step).any(|payer| payer == step.member)
         || iter_awaited_payers(step).count() > ignored_count
 }
@@ -125,8 +127,8 @@ mod tests {
     fn status_waits_for_neither_offline_nor_overdue_payers() {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
         step.record(ChainRecord::SetAbstention(Some(Abstention::Through(0))));
-        step.peers.set_connected(MemberId(2), true);
-        assert_eq!(Vec::from_iter(iter_awaited_payers(&step)), [MemberId(0), MemberId(2)]);
+        step.peers.set_connected(AccountId(2), true);
+        assert_eq!(Vec::from_iter(iter_awaited_payers(&step)), [AccountId(0), AccountId(2)]);
         for (height, status, expected) in
             [(1, Closed, true), (500, Active, true), (501, Closed, false)]
         {

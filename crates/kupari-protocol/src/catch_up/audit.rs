@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeader};
+use kupari_types::{AccountId, MAX_LOCKED_HEADERS, Membership, Receipt, SignedHeader};
 
 pub(crate) use self::certificates::{HeadGossip, compare_head};
 pub(crate) use self::comparison::compare_headers;
@@ -59,7 +59,7 @@ struct PeerAudit {
 
 #[derive(Default)]
 pub(crate) struct Auditor {
-    audits: BTreeMap<MemberId, PeerAudit>,
+    audits: BTreeMap<AccountId, PeerAudit>,
     /// The distance from this member to the last recipient, in member order.
     peer_offset: usize,
     next_send_ms: u64,
@@ -69,7 +69,7 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     /// Starts the unfinished audit of `peer` again, because its previous link may have lost messages.
-    pub fn handle_connected(&mut self, peer: MemberId) {
+    pub fn handle_connected(&mut self, peer: AccountId) {
         self.audits.remove(&peer);
     }
 
@@ -90,10 +90,10 @@ impl Auditor {
         {
             return Ok(());
         }
-        let member_count = step.committee.member_count();
+        let member_count = step.membership.registry.account_count();
         for _ in 0..member_count {
             self.peer_offset = (self.peer_offset + 1) % member_count;
-            let peer = MemberId(((step.member.index() + self.peer_offset) % member_count) as u16);
+            let peer = AccountId(((step.member.index() + self.peer_offset) % member_count) as u32);
             if step.peers.is_reachable(peer, step.now_ms())
                 && let Ok(Some(headers)) = catch_damage(
                     self.audits.entry(peer).or_default().take_page(step, committed, peer),
@@ -122,10 +122,10 @@ impl PeerAudit {
         &mut self,
         step: &mut Step,
         committed: &mut Committed<'_>,
-        peer: MemberId,
+        peer: AccountId,
     ) -> io::Result<Option<Vec<SignedHeader>>> {
         let (released, limit) =
-            (committed.state.released_headers(), get_page_limit(&step.committee));
+            (committed.state.released_headers(), get_page_limit(&step.membership));
         let audited_serial = step.state().released_headers().get_audited_serial(peer);
         self.sent_serial = self.sent_serial.max(audited_serial);
         if self.repeated_serials.is_empty() {
@@ -153,17 +153,17 @@ impl PeerAudit {
 }
 
 /// Returns the most headers in one message.
-fn get_page_limit(committee: &Committee) -> usize {
-    committee.member_count() + MAX_LOCKED_HEADERS
+fn get_page_limit(membership: &Membership) -> usize {
+    membership.registry.account_count() + MAX_LOCKED_HEADERS
 }
 
 /// Checks the number of a peer's `headers`, and that their payers are members.
 pub(crate) fn check_page(
-    committee: &Committee,
+    membership: &Membership,
     headers: &[SignedHeader],
 ) -> Result<(), InvalidData> {
-    let is_valid = headers.len() <= get_page_limit(committee)
-        && headers.iter().all(|signed| committee.contains(signed.header.payer));
+    let is_valid = headers.len() <= get_page_limit(membership)
+        && headers.iter().all(|signed| membership.registry.contains(signed.header.payer));
     is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
 }
 

@@ -7,7 +7,7 @@ mod early_bundles;
 mod requests;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::early_bundles::EarlyBundle;
@@ -38,7 +38,7 @@ pub(crate) struct CutSync {
     checked_cut_version: u64,
     /// The heads at the previous gossip. A peer that lacks one of these has really missed it,
     /// rather than having it in transit.
-    aged_heads: Vec<(MemberId, u64)>,
+    aged_heads: Vec<(AccountId, u64)>,
     next_gossip_ms: u64,
     verifying_until_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
@@ -46,7 +46,7 @@ pub(crate) struct CutSync {
 }
 
 impl CutSync {
-    pub fn handle_connected(&mut self, chain: &mut Chain, peer: MemberId) {
+    pub fn handle_connected(&mut self, chain: &mut Chain, peer: AccountId) {
         if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
             chain.fetch_queue.push(peer, FetchReason::Unknown);
         }
@@ -96,7 +96,8 @@ impl CutSync {
         if step.poll_deadline(self.next_gossip_ms) {
             self.next_gossip_ms = step.schedule(step.tuning.gossip_ms);
             let cut = step.state().cut();
-            let heads = step.committee.members().map(|payer| (payer, cut.get_index(payer)));
+            let heads =
+                step.membership.registry.accounts().map(|payer| (payer, cut.get_index(payer)));
             let aged_heads = std::mem::replace(&mut self.aged_heads, heads.collect());
             let peer = step.list_reachable_peers().choose(&mut step.rng).copied();
             if let Some(peer) = peer.filter(|_| chain.get_voter(step).is_view_stale()) {
@@ -130,7 +131,7 @@ impl CutSync {
 /// this one is solvent, so it can apply the answer whole.
 pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) -> CutUpdate {
     let (cut, mut update) = (step.state().cut(), CutUpdate::default());
-    for payer in step.committee.members() {
+    for payer in step.membership.registry.accounts() {
         let index = request.indexes[payer.index()];
         let missing_count = cut.get_index(payer).saturating_sub(index);
         if missing_count == 0 {

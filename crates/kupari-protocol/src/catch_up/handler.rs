@@ -1,7 +1,7 @@
 //! Passes each [`CatchUpMessage`] to the role that it concerns.
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Head, MemberId, SignedHeader};
+use kupari_types::{AccountId, Head, SignedHeader};
 
 use super::CatchUp;
 use super::message::CatchUpMessage;
@@ -29,7 +29,7 @@ impl CatchUp {
         &mut self,
         step: &mut Step,
         relay: &Relay,
-        from: MemberId,
+        from: AccountId,
         message: CatchUpMessage,
     ) -> Result<Option<CatchUpJob>, InvalidData> {
         match message {
@@ -52,11 +52,11 @@ impl CatchUp {
                 return Ok(Some(CatchUpJob::ApplyLockReport(report)));
             }
             CatchUpMessage::Audit(headers) => {
-                check_page(&step.committee, &headers)?;
+                check_page(&step.membership, &headers)?;
                 return Ok(Some(CatchUpJob::Audit(headers)));
             }
             CatchUpMessage::AuditHead(head) => {
-                check_page(&step.committee, &[head.to_signed()])?;
+                check_page(&step.membership, &[head.to_signed()])?;
                 return Ok(Some(CatchUpJob::AuditHead(head)));
             }
             // An answer that nobody waits for.

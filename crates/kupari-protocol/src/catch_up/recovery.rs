@@ -22,7 +22,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Digest, MemberId, MemberSet};
+use kupari_types::{AccountId, Batch, Digest, MemberSet};
 use rand::RngExt;
 
 use crate::api::Restart;
@@ -46,7 +46,7 @@ const QUERY_TIMEOUT_MS: u64 = 2_000;
 /// A report that does not count yet.
 struct PendingReport {
     /// The reported heads that the cut has not reached, in payer order.
-    heads: Vec<(MemberId, u64)>,
+    heads: Vec<(AccountId, u64)>,
     /// A batch of this member, whose signature is unverified.
     lock: Option<Arc<Batch>>,
 }
@@ -54,7 +54,7 @@ struct PendingReport {
 pub(crate) struct LockRecovery {
     nonce: u64,
     reporters: MemberSet,
-    pending_reports: BTreeMap<MemberId, PendingReport>,
+    pending_reports: BTreeMap<AccountId, PendingReport>,
     /// The cut version that `pending_reports` were last compared with.
     checked_cut_version: u64,
     next_fetch_ms: u64,
@@ -75,14 +75,14 @@ impl LockRecovery {
             pending_reports: BTreeMap::new(),
             checked_cut_version: step.cut_version(),
             next_fetch_ms: 0,
-            query_ms: vec![0; step.committee.member_count()],
+            query_ms: vec![0; step.membership.registry.account_count()],
             next_query_ms: 0,
             finish_ms: None,
             own_batches: BTreeMap::new(),
         }
     }
 
-    pub fn schedule_query(&mut self, peer: MemberId, time_ms: u64) {
+    pub fn schedule_query(&mut self, peer: AccountId, time_ms: u64) {
         self.query_ms[peer.index()] = time_ms;
         self.next_query_ms = self.next_query_ms.min(time_ms);
     }
@@ -92,7 +92,7 @@ impl LockRecovery {
         step: &mut Step,
         chain: &mut Chain,
         failure_backup: &mut FailureBackup,
-        from: MemberId,
+        from: AccountId,
         report: LockReport,
     ) -> Result<(), InvalidData> {
         if report.nonce != self.nonce || self.reporters.contains(from) {
@@ -119,7 +119,7 @@ impl LockRecovery {
         &mut self,
         step: &Step,
         chain: &Chain,
-        from: MemberId,
+        from: AccountId,
         mut report: PendingReport,
     ) -> Result<(), InvalidData> {
         report.heads.retain(|&(payer, index)| {
@@ -138,7 +138,7 @@ impl LockRecovery {
             return Ok(());
         }
         if let Some(batch) = report.lock {
-            if !batch.signed().verify(&step.committee) {
+            if !batch.signed().verify(&step.membership) {
                 return Err(InvalidData("reported lock is not signed by this member"));
             }
             if step.state().cut().check_extension(&batch).is_ok() {
@@ -158,11 +158,12 @@ impl LockRecovery {
             self.send_queries(step);
         }
         let report_count = self.reporters.len();
-        if report_count < step.committee.quorum_size() {
+        if report_count < step.membership.committee.quorum_size() {
             return false;
         }
         let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + GRACE_MS);
-        if report_count < step.committee.member_count() && !step.poll_deadline(finish_ms) {
+        if report_count < step.membership.registry.account_count() && !step.poll_deadline(finish_ms)
+        {
             return false;
         }
         self.adopt_own_batch(step);
@@ -237,7 +238,7 @@ impl LockRecovery {
         let (now_ms, indexes) = (step.now_ms(), list_head_indexes(step));
         let failure_end = step.state().get_failure_log(step.member).end;
         self.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
-        for (peer, query_ms) in step.committee.members().zip(&mut self.query_ms) {
+        for (peer, query_ms) in step.membership.registry.accounts().zip(&mut self.query_ms) {
             if self.reporters.contains(peer) || !step.peers.is_reachable(peer, now_ms) {
                 continue;
             }
@@ -271,13 +272,14 @@ pub(crate) fn report_due_rollback(step: &mut Step) {
 /// itself, so that a whole network can restart.
 pub(crate) fn create_lock_report(
     step: &Step,
-    peer: MemberId,
+    peer: AccountId,
     nonce: u64,
     indexes: &[u64],
     failure_end: FailurePosition,
 ) -> LockReport {
     let state = step.state();
-    let heads = step.committee.members().map(|payer| (payer, state.cut().get_index(payer)));
+    let heads =
+        step.membership.registry.accounts().map(|payer| (payer, state.cut().get_index(payer)));
     let mut locks = state.get_locked_chain(peer).batches.iter();
     LockReport {
         nonce,
@@ -296,22 +298,24 @@ mod tests {
     use crate::chain::apply::apply_certified;
     use crate::feed::record::FeedRecord;
 
-    const REPORTER: MemberId = MemberId(1);
+    const REPORTER: AccountId = AccountId(1);
 
-    fn merge_head(step: &mut Step, chain: &mut Chain, cut: &Cut, payer: MemberId) {
+    fn merge_head(step: &mut Step, chain: &mut Chain, cut: &Cut, payer: AccountId) {
         _ = apply_certified(step, chain, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
     }
 
     #[test]
     fn report_counts_once_the_cut_reaches_the_lowest_reported_heads() {
         for reported_indexes in [[2, 9], [9, 2]] {
-            let (network, payer) = (TestNetwork::new(4, 0), MemberId(3));
+            let (network, payer) = (TestNetwork::new(4, 0), AccountId(3));
             let mut step = Step::from_test_network(&network);
             let chain = &mut Chain::from_test_step(&step);
-            let failure_backup =
-                &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+            let failure_backup = &mut FailureBackup::new(
+                &step.membership,
+                step.state().get_failure_log(step.member),
+            );
             let (mut recovery, mut cut) =
-                (LockRecovery::new(&mut step), Cut::new(&network.committee));
+                (LockRecovery::new(&mut step), Cut::new(&network.membership));
             for index in reported_indexes {
                 let (nonce, later_heads) = (recovery.nonce, vec![(payer, index)]);
                 let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
@@ -335,7 +339,7 @@ mod tests {
     ) {
         step.begin_test_recovery();
         let mut recovery = LockRecovery::new(step);
-        for reporter in (1..4).map(MemberId) {
+        for reporter in (1..4).map(AccountId) {
             let (nonce, lock) = (recovery.nonce, Some(lock.clone().into()));
             let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
             recovery.handle_report(step, chain, failure_backup, reporter, report).unwrap();
@@ -349,8 +353,8 @@ mod tests {
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
-            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
-        let (mut cut, member) = (Cut::new(&network.committee), step.member);
+            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let (mut cut, member) = (Cut::new(&network.membership), step.member);
         recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
         assert!(step.state().is_rollback_reported());
         merge_head(&mut step, chain, &cut, member);
@@ -372,10 +376,10 @@ mod tests {
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
-            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
-        let (mut cut, member) = (Cut::new(&network.committee), step.member);
+            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let (mut cut, member) = (Cut::new(&network.membership), step.member);
         recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
-        for (payer, is_repeatable) in [(REPORTER, true), (MemberId(2), false)] {
+        for (payer, is_repeatable) in [(REPORTER, true), (AccountId(2), false)] {
             network.pay(&mut cut, payer, &[(member, 5)]);
             merge_head(&mut step, chain, &cut, payer);
             step.begin_test_recovery();
@@ -390,9 +394,9 @@ mod tests {
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
-            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
         let (mut recovery, member) = (LockRecovery::new(&mut step), step.member);
-        let mut cut = Cut::new(&network.committee);
+        let mut cut = Cut::new(&network.membership);
         let applied_lock = network.pay(&mut cut, member, &[]);
         merge_head(&mut step, chain, &cut, member);
         for (lock, expected_count) in [(applied_lock, 0), (network.pay(&mut cut, member, &[]), 1)] {

@@ -8,7 +8,7 @@ use std::vec;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::LedgerUpdate;
-use kupari_types::{CutEntry, Head, MemberId, PaymentList};
+use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
 use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
 use crate::chain::Chain;
@@ -40,7 +40,7 @@ impl PendingUpdate {
             update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));
         if positions.len() > MAX_UPDATE_BATCHES
             || !positions.clone().is_sorted_by(|left, right| left < right)
-            || !positions.all(|(payer, _)| step.committee.contains(payer))
+            || !positions.all(|(payer, _)| step.membership.registry.contains(payer))
         {
             return Err(InvalidData(
                 "update with too many batches, or not in order of payer and index",
@@ -49,7 +49,7 @@ impl PendingUpdate {
         let byte_count = get_encoded_size(&update);
         let ledger_update = update.view.map(|signed| {
             let signature = signed.signature();
-            let view = signed.verify(&step.committee).ok_or(InvalidData("invalid ledger view"))?;
+            let view = signed.verify(&step.membership).ok_or(InvalidData("invalid ledger view"))?;
             Ok(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
         });
         Ok(Self {
@@ -68,7 +68,7 @@ impl PendingUpdate {
         mut self,
         step: &mut Step,
         chain: &mut Chain,
-        peer: MemberId,
+        peer: AccountId,
     ) -> Result<ControlFlow<CutChange, Self>, InvalidData> {
         let (first_count, mut has_more) = (chain.verifier.pairing_count(), true);
         while has_more && chain.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
@@ -99,7 +99,7 @@ impl PendingUpdate {
         chain: &mut Chain,
     ) -> Result<bool, InvalidData> {
         if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(step, &entry.head)) {
-            self.entries.push(verify_entry(&mut chain.verifier, &step.committee, entry)?);
+            self.entries.push(verify_entry(&mut chain.verifier, &step.membership, entry)?);
         } else if let Some((head, payments)) =
             self.unverified_batches.find(|(head, _)| is_unknown(step, head))
         {
@@ -119,13 +119,13 @@ mod tests {
 
     use super::*;
 
-    const PEER: MemberId = MemberId(1);
+    const PEER: AccountId = AccountId(1);
 
     /// Returns a skip and 19 payments of one minor unit by [`PEER`], each with its own certificate.
     fn create_update(network: &TestNetwork) -> CutUpdate {
-        let mut cut = Cut::new(&network.committee);
+        let mut cut = Cut::new(&network.membership);
         let create_batch = |index: usize| {
-            let batch = network.pay(&mut cut, PEER, &[(MemberId(2), 1)][..index.min(1)]);
+            let batch = network.pay(&mut cut, PEER, &[(AccountId(2), 1)][..index.min(1)]);
             (cut.get_head(PEER).unwrap().clone(), batch.payments().clone())
         };
         CutUpdate { batches: (0..20).map(create_batch).collect(), ..CutUpdate::default() }
@@ -159,10 +159,11 @@ mod tests {
         ] {
             let mut step = Step::from_test_network(&network);
             let chain = &mut Chain::from_test_step(&step);
-            let mut view = LedgerView { height: 1, ..LedgerView::from_genesis(&network.committee) };
+            let mut view =
+                LedgerView { height: 1, ..LedgerView::from_genesis(&network.membership) };
             let account = &mut view.accounts[PEER.index()];
             (account.deposited, account.accepted_index) = (19, accepted_index);
-            let view = Some(LedgerSigned::sign(&network.committee, signer.as_ref(), view).into());
+            let view = Some(LedgerSigned::sign(&network.membership, signer.as_ref(), view).into());
             let update = CutUpdate { view, ..create_update(&network) };
             let outcome = PendingUpdate::new(&step, update).ok().map(|mut update| {
                 while let Continue(rest) = update.advance(&mut step, chain, PEER).unwrap() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, LedgerUpdate, LedgerView};
 use kupari_types::{
-    Batch, Cut, CutEntry, Head, Header, MemberId, MemberSet, MerkleTree, PaymentList,
+    AccountId, Batch, Cut, CutEntry, Head, Header, MemberSet, MerkleTree, PaymentList,
 };
 
 use super::ledger_cut::{is_later_view, observe_view};
@@ -42,9 +42,9 @@ pub(crate) struct CutChange {
     /// In the order in which they were applied.
     pub incoming_batches: Vec<IncomingBatch>,
     /// The payers whose heads moved without their batches.
-    pub merged_payers: Vec<MemberId>,
+    pub merged_payers: Vec<AccountId>,
     /// A payer with a certified header that is not on the chain of its head.
-    pub diverged_payer: Option<MemberId>,
+    pub diverged_payer: Option<AccountId>,
 }
 
 /// Applies the batches of `bundle`, whose `tree` has the root of `certificate`.
@@ -156,7 +156,7 @@ fn apply_heads(
     };
     let unlocked =
         batches.iter().map(|(batch, _)| batch.as_ref()).filter(|batch| !is_locked(batch));
-    if !Batch::verify_signatures(&step.committee, unlocked) {
+    if !Batch::verify_signatures(&step.membership, unlocked) {
         return Err(InvalidData("invalid payer signature"));
     }
     let mut change = CutChange::default();
@@ -168,7 +168,7 @@ fn apply_heads(
         ledger_update.filter(|update| is_later_view(step, &update.view)).and_then(|update| {
             let selection =
                 select_solvent(step, chain, &update.view, entries.clone(), batches.clone())?;
-            let is_covered = step.committee.members().all(|payer| {
+            let is_covered = step.membership.registry.accounts().all(|payer| {
                 update.view.get_account(payer).accepted_index <= selection.cut.get_index(payer)
             });
             is_covered.then_some((selection, update))
@@ -206,7 +206,7 @@ fn select_solvent(
     mut entries: Vec<CutEntry>,
     mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) -> Option<Selection> {
-    let view_age_ms = chain.view_age.compute_age_ms(&step.committee, view.height, step.now_ms());
+    let view_age_ms = chain.view_age.compute_age_ms(&step.membership, view.height, step.now_ms());
     let voter = Voter { view, view_age_ms, ..chain.get_voter(step) };
     entries.retain(|entry| is_safe_from_release(&voter, entry.head.header()));
     batches.retain(|(_, head)| is_safe_from_release(&voter, head.header()));
@@ -217,7 +217,7 @@ fn select_solvent(
             let is_next = cut.check_extension(batch).is_ok();
             is_next.then(|| cut.apply_batch(batch, head.clone())).is_some()
         });
-        let is_solvent = |payer: MemberId| {
+        let is_solvent = |payer: AccountId| {
             let limit = view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
             cut.get_outflow(payer) <= limit.max(voter.cut.get_outflow(payer))
         };
@@ -235,7 +235,7 @@ fn select_solvent(
 /// locked payment to this member. That seal is the only certificate from which it gets a receipt.
 fn skips_awaited_seal(step: &Step, chain: &Chain, header: &Header) -> bool {
     let (state, payer) = (step.state(), header.payer);
-    let block_interval_ms = step.committee.genesis().parameters.block_interval_ms;
+    let block_interval_ms = step.membership.config.genesis().parameters.block_interval_ms;
     let mut locks = state.get_locked_chain(payer).batches.iter();
     state.ledger().get_account(payer).seal.is_some()
         && !header.is_seal()
@@ -333,7 +333,7 @@ mod tests {
     #[test]
     fn skip_above_a_fork_is_merged_if_the_reservation_covers_its_outflow() {
         for (reserved_outflow, expected_index) in [(4, 0), (5, 3)] {
-            let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
+            let (network, payer) = (TestNetwork::new(4, 100), AccountId(1));
             let mut step = Step::from_test_network(&network);
             let chain = &mut Chain::from_test_step(&step);
             let (mut cut, mut view) =
@@ -342,7 +342,7 @@ mod tests {
             account.status = AccountStatus::Closed;
             account.reservation = Some(Reservation { index: 2, outflow: reserved_outflow });
             step.record(ChainRecord::ObserveView(view.into()));
-            network.pay(&mut cut, payer, &[(MemberId(2), 5)]);
+            network.pay(&mut cut, payer, &[(AccountId(2), 5)]);
             network.pay(&mut cut, payer, &[]);
             let entries = Vec::from_iter(cut.get_entry(payer));
             _ = apply_certified(&mut step, chain, entries, Vec::new()).unwrap();
@@ -352,7 +352,7 @@ mod tests {
 
     #[test]
     fn executed_lock_keeps_its_total_when_later_batches_arrive_with_its_seal() {
-        let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
+        let (network, payer) = (TestNetwork::new(4, 100), AccountId(1));
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
         let (mut cut, payee) = (step.state().cut().clone(), step.member);
@@ -361,7 +361,7 @@ mod tests {
             .unwrap();
         step.record(ChainRecord::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
         let header = cut.get_tip(payer).create_seal_header(1, 0);
-        let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+        let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
         let seal = CutEntry { head, totals: cut.get_totals(payer).clone().into() };
         cut.merge_entry(&seal);
         let batches = [&[][..], &[(payee, 7)]].map(|payments| {

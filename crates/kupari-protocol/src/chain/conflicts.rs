@@ -51,14 +51,14 @@ impl Conflicts {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, MemberId};
+    use kupari_types::{AccountId, Cut};
 
     use super::*;
 
     #[test]
     fn one_conflicting_header_affects_its_index_and_a_repeated_one_the_next_minute() {
-        let cut = Cut::new(&TestNetwork::new(4, 0).committee);
-        let skip = cut.create_skip_header(MemberId(1), 0, [0; 16]);
+        let cut = Cut::new(&TestNetwork::new(4, 0).membership);
+        let skip = cut.create_skip_header(AccountId(1), 0, [0; 16]);
         let [first, second, third] = [1, 2, 3].map(|index| Header { index, ..skip.clone() });
         let mut conflicts = Conflicts::new(4);
         conflicts.insert(&first, 0);

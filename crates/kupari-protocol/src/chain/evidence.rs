@@ -25,7 +25,7 @@ impl Chain {
         if verified.header.is_double_spend_with(&unverified.header) {
             let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
             // In this order, so that repeating a known conflict costs no signature check.
-            if step.state().is_new_evidence(&proof) && unverified.verify(&step.committee) {
+            if step.state().is_new_evidence(&proof) && unverified.verify(&step.membership) {
                 step.record(ChainRecord::KeepEvidence(proof));
             }
         }
@@ -40,7 +40,7 @@ impl Chain {
             && header.index == unverified.header.index
             && (head_index..=head_index + 1).contains(&header.index)
             && self.conflicts.is_new(header)
-            && unverified.verify(&step.committee)
+            && unverified.verify(&step.membership)
         {
             self.conflicts.insert(header, step.now.monotonic_ms);
         }
@@ -114,7 +114,7 @@ pub(crate) fn record_evidence(step: &mut Step, proof: FraudProof) {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Batch, Header, MemberId, PaymentList};
+    use kupari_types::{AccountId, Batch, Header, PaymentList};
 
     use super::*;
     use crate::aggregation::aggregator::Aggregator;
@@ -124,15 +124,15 @@ mod tests {
 
     #[test]
     fn conflicts_far_ahead_of_the_cut_do_not_hide_later_ones() {
-        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let (network, payer) = (TestNetwork::new(4, 0), AccountId(1));
         let mut step = Step::from_test_network(&network);
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
         let chain = &mut Chain::from_test_step(&step);
-        let (mut aggregator, ranking) = (Aggregator::new(&step), Ranking::new(&network.committee));
+        let (mut aggregator, ranking) = (Aggregator::new(&step), Ranking::new(&network.membership));
         let cut = step.state().cut().clone();
         let sign_skip = |index, nonce| {
             let header = Header { index, ..cut.create_skip_header(payer, 0, [nonce; 16]) };
-            header.sign(&network.committee, network.keys[1].as_ref())
+            header.sign(&network.membership, network.keys[1].as_ref())
         };
         for nonce in [1, 2] {
             let batch = Arc::new(Batch::new(sign_skip(u64::MAX, nonce), PaymentList::default()));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kupari_types::{Batch, Cut, MemberId};
+use kupari_types::{AccountId, Batch, Cut};
 
 use super::Chain;
 use crate::step::Step;
@@ -15,7 +15,7 @@ const VIEW_REQUEST_DURATION_MS: u64 = 5_000;
 /// The reason to ask a peer. The peer is not asked if the reason has lapsed by its turn.
 pub(crate) enum FetchReason {
     /// The peer has heads at these indexes. Every payer is a member.
-    Heads(Vec<(MemberId, u64)>),
+    Heads(Vec<(AccountId, u64)>),
     /// The peer has something that it did not name.
     Unknown,
 }
@@ -30,7 +30,7 @@ impl FetchReason {
 }
 
 struct HeadClaim {
-    peer: MemberId,
+    peer: AccountId,
     reason: FetchReason,
     is_urgent: bool,
 }
@@ -52,7 +52,7 @@ impl FetchQueue {
         now_ms < self.view_request_end_ms
     }
 
-    pub fn push(&mut self, peer: MemberId, reason: FetchReason) {
+    pub fn push(&mut self, peer: AccountId, reason: FetchReason) {
         match self.claims.iter_mut().find(|claim| claim.peer == peer) {
             Some(claim) => claim.reason = reason,
             None => self.claims.push_back(HeadClaim { peer, reason, is_urgent: false }),
@@ -60,7 +60,7 @@ impl FetchQueue {
     }
 
     /// Puts `peer` ahead of all others, because an expected aggregator's bundle waits for its cut.
-    pub fn push_front(&mut self, peer: MemberId, reason: FetchReason) {
+    pub fn push_front(&mut self, peer: AccountId, reason: FetchReason) {
         self.claims.retain(|claim| claim.peer != peer);
         self.claims.push_front(HeadClaim { peer, reason, is_urgent: true });
     }
@@ -73,16 +73,16 @@ impl FetchQueue {
         self.claims.front().is_some_and(|claim| claim.is_urgent)
     }
 
-    pub fn front(&self) -> Option<MemberId> {
+    pub fn front(&self) -> Option<AccountId> {
         self.claims.front().map(|claim| claim.peer)
     }
 
-    pub fn pop_front(&mut self) -> Option<MemberId> {
+    pub fn pop_front(&mut self) -> Option<AccountId> {
         self.claims.pop_front().map(|claim| claim.peer)
     }
 
     /// Removes the claims that `cut` has reached, and those of unreachable peers.
-    pub fn remove_obsolete(&mut self, cut: &Cut, is_reachable: impl Fn(MemberId) -> bool) {
+    pub fn remove_obsolete(&mut self, cut: &Cut, is_reachable: impl Fn(AccountId) -> bool) {
         self.claims.retain(|claim| !claim.reason.has_lapsed(cut) && is_reachable(claim.peer));
     }
 }
@@ -97,5 +97,5 @@ pub(crate) fn note_deferred_batch(step: &mut Step, chain: &mut Chain, batch: &Ba
 
 /// Returns the index of each payer's head, in member order.
 pub(crate) fn list_head_indexes(step: &Step) -> Vec<u64> {
-    step.committee.members().map(|payer| step.state().cut().get_index(payer)).collect()
+    step.membership.registry.accounts().map(|payer| step.state().cut().get_index(payer)).collect()
 }

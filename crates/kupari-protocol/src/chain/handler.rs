@@ -1,6 +1,6 @@
 //! Passes each [`ChainMessage`] to the role that it concerns.
 
-use kupari_types::{CertifiedHeader, Head, MemberId};
+use kupari_types::{AccountId, CertifiedHeader, Head};
 
 use super::Chain;
 use super::message::ChainMessage;
@@ -17,7 +17,7 @@ impl Chain {
     pub fn handle_message(
         &mut self,
         step: &mut Step,
-        from: MemberId,
+        from: AccountId,
         message: ChainMessage,
     ) -> Result<Option<CutChange>, InvalidData> {
         match message {
@@ -42,8 +42,8 @@ impl Chain {
 pub(crate) fn handle_announcement(
     step: &mut Step,
     chain: &mut Chain,
-    peer: MemberId,
-    mut heads: Vec<(MemberId, u64)>,
+    peer: AccountId,
+    mut heads: Vec<(AccountId, u64)>,
 ) -> Result<bool, InvalidData> {
     check_payer_order(step, heads.iter().map(|&(payer, _)| payer))?;
     heads.retain(|&(payer, index)| index > step.state().cut().get_index(payer));
@@ -58,11 +58,11 @@ pub(crate) fn handle_announcement(
 fn handle_certified(
     step: &mut Step,
     chain: &mut Chain,
-    peer: MemberId,
+    peer: AccountId,
     certified: CertifiedHeader,
 ) -> Result<CutChange, InvalidData> {
     let (payer, index) = (certified.header.payer, certified.header.index);
-    if !step.committee.contains(payer) {
+    if !step.membership.registry.contains(payer) {
         return Err(InvalidData("header of an unknown payer"));
     }
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());

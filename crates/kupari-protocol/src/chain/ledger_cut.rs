@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::{LedgerUpdate, LedgerView};
-use kupari_types::{CutEntry, MemberId};
+use kupari_types::{AccountId, CutEntry};
 
 use super::apply::record_advance;
 use crate::Effect;
@@ -47,9 +47,10 @@ pub(super) fn observe_view(
         return;
     }
     let cut = step.state().cut();
-    let is_ahead = |payer: MemberId| view.get_account(payer).accepted_index > cut.get_index(payer);
+    let is_ahead = |payer: AccountId| view.get_account(payer).accepted_index > cut.get_index(payer);
     let entries: Vec<_> = entries.iter().filter(|entry| is_ahead(entry.payer())).cloned().collect();
-    if entries.len() < step.committee.members().filter(|&payer| is_ahead(payer)).count() {
+    if entries.len() < step.membership.registry.accounts().filter(|&payer| is_ahead(payer)).count()
+    {
         return step.effects.push(Effect::FetchLedgerHeads(list_head_indexes(step)));
     }
     if !entries.is_empty() {

@@ -2,7 +2,7 @@
 
 pub(crate) mod bundle;
 
-use kupari_types::{CertifiedHeader, MemberId};
+use kupari_types::{AccountId, CertifiedHeader};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Verification};
@@ -19,7 +19,7 @@ define_tagged_enum! {
         /// Certifies a header on which the receiver may hold a lock. Answered with `Announce`.
         Certified(Box<CertifiedHeader>) = 6,
         /// Says that the sender's heads have at least these indexes.
-        Announce(Vec<(MemberId, u64)>) = 7,
+        Announce(Vec<(AccountId, u64)>) = 7,
         /// Asks for a header that names a block, because the sender abstains on the receiver until then.
         NameBlock {
             /// The first block after the sender's rollback.

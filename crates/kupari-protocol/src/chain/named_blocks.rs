@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::chain::Chain;
 use crate::step::Step;
@@ -21,7 +21,7 @@ const REQUEST_LIFETIME_INTERVAL_COUNT: u64 = 5;
 pub(crate) struct NamedBlocks {
     requested_height: u64,
     /// By sender, the height and the expiry time of its latest request. Only the status uses them.
-    requests: BTreeMap<MemberId, (u64, u64)>,
+    requests: BTreeMap<AccountId, (u64, u64)>,
     /// The block that a quorum of heads named at each of the latest intervals, oldest first.
     quorum_heights: VecDeque<u64>,
     next_sample_ms: u64,
@@ -44,7 +44,7 @@ impl NamedBlocks {
 pub(crate) fn handle_block_request(
     step: &mut Step,
     chain: &mut Chain,
-    from: MemberId,
+    from: AccountId,
     height: u64,
 ) {
     let expiry_ms = step.now_ms() + REQUEST_LIFETIME_INTERVAL_COUNT * step.tuning.gossip_ms;
@@ -55,14 +55,15 @@ pub(crate) fn handle_block_request(
 }
 
 /// Returns the members that say that they abstain on this one, if the other connected members are no quorum.
-pub(crate) fn find_blocking_abstainers(step: &Step, chain: &Chain) -> Option<Vec<MemberId>> {
+pub(crate) fn find_blocking_abstainers(step: &Step, chain: &Chain) -> Option<Vec<AccountId>> {
     let named_height = step.state().cut().get_block_height(step.member);
     let abstainers = chain.named_blocks.requests.iter().filter(|&(&peer, &(height, expiry_ms))| {
         named_height < height && step.now_ms() < expiry_ms && step.peers.is_connected(peer)
     });
     let abstainers = Vec::from_iter(abstainers.map(|(&peer, _)| peer));
     let voter_count = step.peers.connected_count() - abstainers.len();
-    (!abstainers.is_empty() && voter_count < step.committee.quorum_size()).then_some(abstainers)
+    (!abstainers.is_empty() && voter_count < step.membership.committee.quorum_size())
+        .then_some(abstainers)
 }
 
 pub(crate) fn sample_named_blocks(step: &mut Step, chain: &mut Chain) {
@@ -70,10 +71,10 @@ pub(crate) fn sample_named_blocks(step: &mut Step, chain: &mut Chain) {
         return;
     }
     chain.named_blocks.next_sample_ms = step.schedule(step.tuning.gossip_ms);
-    let (committee, cut) = (&step.committee, step.state().cut());
+    let (membership, cut) = (&step.membership, step.state().cut());
     let mut heights: Vec<_> =
-        committee.members().map(|payer| cut.get_block_height(payer)).collect();
-    let rank = committee.member_count() - committee.quorum_size();
+        membership.registry.accounts().map(|payer| cut.get_block_height(payer)).collect();
+    let rank = membership.registry.account_count() - membership.committee.quorum_size();
     let samples = &mut chain.named_blocks.quorum_heights;
     if samples.len() == GRACE_INTERVAL_COUNT {
         samples.pop_front();
@@ -96,7 +97,7 @@ mod tests {
     fn abstainers_block_a_payer_while_the_other_members_are_no_quorum() {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
         let chain = &mut Chain::from_test_step(&step);
-        let peers = [1, 2, 3].map(MemberId);
+        let peers = [1, 2, 3].map(AccountId);
         peers.into_iter().for_each(|peer| step.peers.set_connected(peer, true));
         for (peer, expected) in [(peers[0], None), (peers[1], Some(peers[..2].to_vec()))] {
             handle_block_request(&mut step, chain, peer, 1);

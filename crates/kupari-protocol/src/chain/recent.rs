@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Head, MemberId};
+use kupari_types::{AccountId, Batch, Head};
 
 /// The memory of a head and its Merkle path.
 const HEAD_BYTES: usize = 600;
@@ -18,7 +18,7 @@ pub(crate) struct RecentBatches {
     /// By payer, in index order. A merged cut leaves a gap.
     chains: Vec<VecDeque<AppliedBatch>>,
     /// The payer of each batch, oldest first.
-    order: VecDeque<MemberId>,
+    order: VecDeque<AccountId>,
     byte_count: usize,
     byte_limit: usize,
 }
@@ -45,14 +45,14 @@ impl RecentBatches {
     /// Iterates over the retained batches of `payer` at `index` and above.
     pub fn iter_from(
         &self,
-        payer: MemberId,
+        payer: AccountId,
         index: u64,
     ) -> impl ExactSizeIterator<Item = &AppliedBatch> {
         let chain = &self.chains[payer.index()];
         chain.range(chain.partition_point(|applied| applied.batch.header().index < index)..)
     }
 
-    pub fn get(&self, payer: MemberId, index: u64) -> Option<&AppliedBatch> {
+    pub fn get(&self, payer: AccountId, index: u64) -> Option<&AppliedBatch> {
         self.iter_from(payer, index).next().filter(|applied| applied.batch.header().index == index)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView};
-use kupari_types::{Batch, Certificate, CutEntry, Head, MemberId, RemittanceProof, SignedHeader};
+use kupari_types::{AccountId, Batch, Certificate, CutEntry, Head, RemittanceProof, SignedHeader};
 
 use crate::chain::state::logged_batch::LoggedBatch;
 use crate::chain::state::{ChainEvent, ChainObserver};
@@ -21,7 +21,7 @@ define_tagged_enum! {
         /// Applies the locks on `payers`, which are the whole certified bundle.
         CertifyLocks {
             certificate: Arc<Certificate>,
-            payers: Vec<MemberId>,
+            payers: Vec<AccountId>,
             /// The resulting heads, which the leader's working and committed states share. Empty on a
             /// node that decoded the record.
             #[borsh(skip)]
@@ -44,17 +44,17 @@ define_tagged_enum! {
         /// Gives an abstention its height, or ends it.
         SetAbstention(Option<Abstention>) = 29,
         /// Stores the unverified remittances of the batch after the head of this payer.
-        StoreRemittances(MemberId, RemittanceProof) = 32,
+        StoreRemittances(AccountId, RemittanceProof) = 32,
         /// Keeps signed headers for the audit.
         KeepReleasedHeaders(Vec<SignedHeader>) = 35,
         /// Notes that `peer` has been shown the released headers below `next_serial`.
-        FinishPeerAudit { peer: MemberId, next_serial: u64 } = 36,
+        FinishPeerAudit { peer: AccountId, next_serial: u64 } = 36,
         /// Notes that an interrupted recovery has reported the rollback that this one may find.
         ResumeRollback = 37,
         /// Keeps the ledger's signature of the observed view.
         SetViewSignature(Signature) = 44,
         /// Ends the endorsement of this payer's batches with `RemittanceLayout::Sorted` above this index.
-        LimitSortedLayout(MemberId, u64) = 46,
+        LimitSortedLayout(AccountId, u64) = 46,
         /// Keeps the ledger's accepted head of an unsettleable payer.
         KeepAcceptedHead(CutEntry) = 48,
         /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.

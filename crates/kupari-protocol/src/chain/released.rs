@@ -51,7 +51,8 @@ pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
 }
 
 pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
-    let (released, member_count) = (step.state().released_headers(), step.committee.member_count());
+    let (released, member_count) =
+        (step.state().released_headers(), step.membership.registry.account_count());
     for (serial, signed) in released.list_evictions(member_count, &headers) {
         step.record(HistoryRecord::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
     }

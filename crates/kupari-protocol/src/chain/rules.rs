@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Batch, Head, Header, MemberId};
+use kupari_types::{AccountId, Batch, Head, Header};
 
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
@@ -27,7 +27,7 @@ pub(crate) fn validate_batch(step: &Step, chain: &Chain, batch: &Batch) -> Valid
 pub(crate) fn endorse_bundle(
     step: &mut Step,
     chain: &Chain,
-    aggregator: MemberId,
+    aggregator: AccountId,
     batches: &[Arc<Batch>],
 ) -> Result<(), Refusal> {
     #[cfg(test)]
@@ -35,7 +35,7 @@ pub(crate) fn endorse_bundle(
     // The member's own aggregator has verified each signature on arrival.
     let verify_signatures = |batches: &[Arc<Batch>]| {
         aggregator == step.member
-            || Batch::verify_signatures(&step.committee, batches.iter().map(Arc::as_ref))
+            || Batch::verify_signatures(&step.membership, batches.iter().map(Arc::as_ref))
     };
     let voter = chain.get_voter(step);
     let permit = voter.permit_endorsement(

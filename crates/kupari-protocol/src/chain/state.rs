@@ -13,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
-use kupari_types::{Committee, Cut, CutEntry, Head, MemberId, RemittanceProof};
+use kupari_types::{AccountId, Cut, CutEntry, Head, Membership, RemittanceProof};
 
 use crate::formats::Section;
 use crate::safety::ReleasedHeaders;
@@ -27,7 +27,7 @@ pub(crate) struct ChainState {
     /// By payer.
     pub locks: Vec<LockedChain>,
     /// By payer, the unverified remittances of the batch after its head, if its certificate is overdue.
-    pub stored_remittances: BTreeMap<MemberId, RemittanceProof>,
+    pub stored_remittances: BTreeMap<AccountId, RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
     pub abstention: Option<Abstention>,
     /// By payer.
@@ -51,10 +51,10 @@ pub(crate) struct ChainState {
     pub released_headers: ReleasedHeaders,
     /// By payer, the highest index that can have been in flight at the upgrade to
     /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.
-    pub sorted_layout_limits: BTreeMap<MemberId, u64>,
+    pub sorted_layout_limits: BTreeMap<AccountId, u64>,
     /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
     /// ledger needs it again, and cannot take the one in `cut` instead.
-    pub accepted_heads: BTreeMap<MemberId, CutEntry>,
+    pub accepted_heads: BTreeMap<AccountId, CutEntry>,
 }
 
 impl Section for ChainState {
@@ -63,16 +63,16 @@ impl Section for ChainState {
 }
 
 impl ChainState {
-    pub fn new(committee: &Committee) -> Self {
-        let member_count = committee.member_count();
+    pub fn new(membership: &Membership) -> Self {
+        let member_count = membership.registry.account_count();
         Self {
-            cut: Cut::new(committee),
+            cut: Cut::new(membership),
             locks: vec![LockedChain::default(); member_count],
             stored_remittances: BTreeMap::new(),
             abstention: None,
             incoming: vec![Coverage::default(); member_count],
             outgoing: vec![Coverage::default(); member_count + 1],
-            ledger: Arc::new(LedgerView::from_genesis(committee)),
+            ledger: Arc::new(LedgerView::from_genesis(membership)),
             view_signature: None,
             evidence: Vec::new(),
             recovery: None,
@@ -129,11 +129,11 @@ impl MemberState {
     }
 
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.
-    pub(crate) fn get_outflow_limit(&self, payer: MemberId) -> u128 {
+    pub(crate) fn get_outflow_limit(&self, payer: AccountId) -> u128 {
         self.chain.ledger.get_account(payer).compute_outflow_limit(self.chain.cut.get_inflow(payer))
     }
 
-    pub(crate) fn stored_remittances(&self) -> &BTreeMap<MemberId, RemittanceProof> {
+    pub(crate) fn stored_remittances(&self) -> &BTreeMap<AccountId, RemittanceProof> {
         &self.chain.stored_remittances
     }
 }

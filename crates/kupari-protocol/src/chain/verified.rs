@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::{
-    Certificate, CertificateVerifier, Committee, CutEntry, Digest, Head, MemberSet,
+    Certificate, CertificateVerifier, CutEntry, Digest, Head, MemberSet, Membership,
 };
 
 use crate::step::invalid::InvalidData;
@@ -53,10 +53,10 @@ pub(crate) fn verify_header(
 /// Checks the head of `entry` with its payer's signature, and the totals against it.
 pub(crate) fn verify_entry(
     verifier: &mut CertificateVerifier,
-    committee: &Committee,
+    membership: &Membership,
     entry: CutEntry,
 ) -> Result<Verified<CutEntry>, InvalidData> {
-    entry.verify(committee, verifier).map_err(|_| InvalidData("invalid cut entry"))?;
+    entry.verify(membership, verifier).map_err(|_| InvalidData("invalid cut entry"))?;
     Ok(Verified(entry))
 }
 
@@ -79,13 +79,13 @@ impl VerifiedShares {
     /// Adds `sum` and returns true, if it is the sum of the endorsements of the new `signers`.
     pub fn add_group(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         signers: &MemberSet,
         sum: Endorsement,
     ) -> bool {
-        let message = Certificate::get_endorsed_message(committee, &self.root);
+        let message = Certificate::get_endorsed_message(membership, &self.root);
         let is_valid = !signers.iter().any(|signer| self.signers.contains(signer))
-            && committee.verifier().verify_aggregate(signers, &message, &sum);
+            && membership.registry.verifier().verify_aggregate(signers, &message, &sum);
         if is_valid {
             signers.iter().for_each(|signer| _ = self.signers.insert(signer));
             self.sums.push(sum);
@@ -94,10 +94,13 @@ impl VerifiedShares {
     }
 
     /// Returns the certificate, if the signers are a quorum.
-    pub fn create_certificate(&self, committee: &Committee) -> Option<VerifiedCertificate> {
-        (self.signers.len() >= committee.quorum_size()).then(|| {
-            let aggregate =
-                committee.verifier().aggregate_endorsements(&self.sums).expect("valid sums");
+    pub fn create_certificate(&self, membership: &Membership) -> Option<VerifiedCertificate> {
+        (self.signers.len() >= membership.committee.quorum_size()).then(|| {
+            let aggregate = membership
+                .registry
+                .verifier()
+                .aggregate_endorsements(&self.sums)
+                .expect("valid sums");
             Verified(Arc::new(Certificate::new(self.root, self.signers.clone(), aggregate)))
         })
     }
@@ -105,7 +108,7 @@ impl VerifiedShares {
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::MemberId;
+    use kupari_types::AccountId;
     use kupari_types::crypto::Signer;
     use kupari_types::testing::TestNetwork;
 
@@ -113,20 +116,21 @@ mod tests {
 
     #[test]
     fn shares_yield_a_certificate_only_from_a_quorum_of_distinct_valid_signers() {
-        let (TestNetwork { committee, keys, .. }, root) = (TestNetwork::new(4, 0), Digest([1; 32]));
+        let (TestNetwork { membership, keys, .. }, root) =
+            (TestNetwork::new(4, 0), Digest([1; 32]));
         let (mut shares, message) =
-            (VerifiedShares::new(root), Certificate::get_endorsed_message(&committee, &root));
+            (VerifiedShares::new(root), Certificate::get_endorsed_message(&membership, &root));
         for (signer, key_index, expected) in
             [(0, 0, true), (0, 0, false), (1, 2, false), (1, 1, true), (2, 2, true)]
         {
-            assert!(shares.create_certificate(&committee).is_none());
+            assert!(shares.create_certificate(&membership).is_none());
             let (signers, share) =
-                (MemberSet::from_iter([MemberId(signer)]), keys[key_index].endorse(&message));
-            assert_eq!(shares.add_group(&committee, &signers, share), expected);
+                (MemberSet::from_iter([AccountId(signer)]), keys[key_index].endorse(&message));
+            assert_eq!(shares.add_group(&membership, &signers, share), expected);
         }
-        let certificate = shares.create_certificate(&committee).unwrap().into_inner();
+        let certificate = shares.create_certificate(&membership).unwrap().into_inner();
         assert!(
-            verify_certificate(&mut CertificateVerifier::new(committee, 1), certificate).is_ok()
+            verify_certificate(&mut CertificateVerifier::new(membership, 1), certificate).is_ok()
         );
     }
 }

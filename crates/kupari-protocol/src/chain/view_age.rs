@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use rand::RngExt;
 
 use crate::chain::Chain;
@@ -35,8 +35,8 @@ pub(crate) struct HeightBound {
 
 impl HeightBound {
     /// `height` is the ledger's answer to a nonce that was drawn at `monotonic_ms`.
-    pub fn from_answer(committee: &Committee, height: u64, monotonic_ms: u64) -> Self {
-        Self { height_ms: convert_to_ms(committee, height), monotonic_ms, outage_ms: 0 }
+    pub fn from_answer(membership: &Membership, height: u64, monotonic_ms: u64) -> Self {
+        Self { height_ms: convert_to_ms(membership, height), monotonic_ms, outage_ms: 0 }
     }
 
     /// Returns the bound for a nonce that was drawn `age_ms` earlier.
@@ -64,17 +64,17 @@ pub(crate) struct ViewAge {
 struct BoundQueryRound {
     nonce: u64,
     start_ms: u64,
-    answers: BTreeMap<MemberId, u64>,
+    answers: BTreeMap<AccountId, u64>,
 }
 
 impl ViewAge {
     /// Returns the most blocks that the ledger has after `height`, times the block interval, or
     /// the time since the ledger's last answer if that makes every view stale.
-    pub fn compute_age_ms(&self, committee: &Committee, height: u64, now_ms: u64) -> u64 {
+    pub fn compute_age_ms(&self, membership: &Membership, height: u64, now_ms: u64) -> u64 {
         let Some(bound) = self.own_bound.or(self.peer_bound) else { return UNKNOWN_VIEW_AGE_MS };
         match bound.compute_outage_ms(now_ms) {
-            outage_ms if outage_ms > compute_max_view_age_ms(committee) => outage_ms,
-            _ => bound.extrapolate_ms(now_ms).saturating_sub(convert_to_ms(committee, height)),
+            outage_ms if outage_ms > compute_max_view_age_ms(membership) => outage_ms,
+            _ => bound.extrapolate_ms(now_ms).saturating_sub(convert_to_ms(membership, height)),
         }
     }
 
@@ -101,7 +101,7 @@ pub(crate) fn query_bounds(step: &mut Step, chain: &mut Chain) {
 }
 
 /// Asks `peer` for its bound, if a round is under way.
-pub(crate) fn send_bound_query(step: &mut Step, chain: &Chain, peer: MemberId) {
+pub(crate) fn send_bound_query(step: &mut Step, chain: &Chain, peer: AccountId) {
     if let Some(BoundQueryRound { nonce, start_ms, .. }) = chain.view_age.round
         && step.now_ms() < start_ms + ROUND_DURATION_MS
     {
@@ -109,7 +109,7 @@ pub(crate) fn send_bound_query(step: &mut Step, chain: &Chain, peer: MemberId) {
     }
 }
 
-pub(crate) fn answer_bound_query(step: &mut Step, chain: &Chain, peer: MemberId, nonce: u64) {
+pub(crate) fn answer_bound_query(step: &mut Step, chain: &Chain, peer: AccountId, nonce: u64) {
     if let Some(height_ms) = chain.view_age.get_bound_ms(step.now_ms()) {
         step.send(peer, ChainMessage::HeightBound { nonce, height_ms });
     }
@@ -118,7 +118,7 @@ pub(crate) fn answer_bound_query(step: &mut Step, chain: &Chain, peer: MemberId,
 pub(crate) fn handle_bound(
     step: &mut Step,
     chain: &mut Chain,
-    peer: MemberId,
+    peer: AccountId,
     nonce: u64,
     height_ms: u64,
 ) {
@@ -130,17 +130,14 @@ pub(crate) fn handle_bound(
     let mut answers = Vec::from_iter(round.answers.values().copied());
     answers.sort_unstable();
     let outage_ms = view_age.peer_bound.map_or(0, |bound| bound.compute_outage_ms(round.start_ms));
-    let new_bound = (answers.get(step.committee.fault_tolerance())).map(|&height_ms| HeightBound {
-        height_ms,
-        monotonic_ms: round.start_ms,
-        outage_ms,
-    });
+    let new_bound = (answers.get(step.membership.committee.fault_tolerance()))
+        .map(|&height_ms| HeightBound { height_ms, monotonic_ms: round.start_ms, outage_ms });
     let bounds = view_age.peer_bound.into_iter().chain(new_bound);
     view_age.peer_bound = bounds.min_by_key(|bound| bound.extrapolate_ms(now_ms));
 }
 
-fn convert_to_ms(committee: &Committee, height: u64) -> u64 {
-    height.saturating_mul(committee.genesis().parameters.block_interval_ms)
+fn convert_to_ms(membership: &Membership, height: u64) -> u64 {
+    height.saturating_mul(membership.config.genesis().parameters.block_interval_ms)
 }
 
 #[cfg(test)]
@@ -156,7 +153,7 @@ mod tests {
     fn view_ages_with_the_monotonic_clock_whatever_the_wall_clock_shows() {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
         let chain = &mut Chain::from_test_step(&step);
-        chain.view_age.own_bound = Some(HeightBound::from_answer(&step.committee, 0, 0));
+        chain.view_age.own_bound = Some(HeightBound::from_answer(&step.membership, 0, 0));
         for unix_ms in [0, u64::MAX / 2] {
             for monotonic_ms in [HALF_WINDOW_MS, HALF_WINDOW_MS + 1] {
                 step.now = Time { monotonic_ms, unix_ms };
@@ -167,11 +164,11 @@ mod tests {
 
     #[test]
     fn later_view_does_not_extend_a_ledger_outage() {
-        let committee = TestNetwork::new(4, 0).committee;
-        let own_bound = Some(HeightBound::from_answer(&committee, 0, 0).add_age(1));
+        let membership = TestNetwork::new(4, 0).membership;
+        let own_bound = Some(HeightBound::from_answer(&membership, 0, 0).add_age(1));
         let view_age = ViewAge { own_bound, ..ViewAge::default() };
-        assert_eq!(view_age.compute_age_ms(&committee, 20, HALF_WINDOW_MS - 1), 0);
-        assert!(view_age.compute_age_ms(&committee, 20, HALF_WINDOW_MS) > HALF_WINDOW_MS);
+        assert_eq!(view_age.compute_age_ms(&membership, 20, HALF_WINDOW_MS - 1), 0);
+        assert!(view_age.compute_age_ms(&membership, 20, HALF_WINDOW_MS) > HALF_WINDOW_MS);
     }
 
     #[test]
@@ -179,7 +176,7 @@ mod tests {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
         let chain = &mut Chain::from_test_step(&step);
         step.now.monotonic_ms = HALF_WINDOW_MS + 1;
-        let bound = HeightBound::from_answer(&step.committee, 0, 0);
+        let bound = HeightBound::from_answer(&step.membership, 0, 0);
         for (own_bound, expected_blocker) in [
             (None, "the ledger's current height"),
             (Some(bound), "a ledger block younger than half the closing window"),
@@ -197,10 +194,10 @@ mod tests {
             chain.view_age.own_bound = None;
             query_bounds(&mut step, chain);
             let nonce = chain.view_age.round.as_ref().unwrap().nonce;
-            handle_bound(&mut step, chain, MemberId(1), nonce, byzantine_ms);
-            handle_bound(&mut step, chain, MemberId(2), !nonce, 0);
+            handle_bound(&mut step, chain, AccountId(1), nonce, byzantine_ms);
+            handle_bound(&mut step, chain, AccountId(2), !nonce, 0);
             assert!(chain.get_voter(&step).is_view_stale());
-            for peer in [2, 3].map(MemberId) {
+            for peer in [2, 3].map(AccountId) {
                 handle_bound(&mut step, chain, peer, nonce, honest_ms);
             }
             assert_eq!(chain.get_voter(&step).is_view_stale(), honest_ms > HALF_WINDOW_MS);

@@ -80,7 +80,7 @@ impl ReservedFunds {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{MemberId, Remittance};
+    use kupari_types::{AccountId, Remittance};
 
     use super::*;
     use crate::api::PaymentOptions;
@@ -92,7 +92,7 @@ mod tests {
         let (mut size, mut funds) = (QueueSize::new(&step), ReservedFunds::default());
         let remittance = Remittance::new("id".to_owned(), String::new());
         let options = PaymentOptions { expires_at_ms: Some(0), ..PaymentOptions::default() }.into();
-        let request = PaymentRequest { remittance, payee: MemberId(1), amount: 1, options };
+        let request = PaymentRequest { remittance, payee: AccountId(1), amount: 1, options };
         let results = [(); 3].map(|()| size.admit_payment(&step, &mut funds, &request));
         assert_eq!(results, [true, true, false]);
     }
@@ -114,7 +114,7 @@ mod tests {
         ] {
             let remittance = Remittance::new("id".to_owned(), String::new());
             let options = PaymentOptions { process_after_ms, ..PaymentOptions::default() }.into();
-            let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
+            let request = PaymentRequest { remittance, payee: AccountId(1), amount, options };
             assert_eq!(size.admit_payment(&step, &mut funds, &request), expected, "{request:?}");
         }
     }

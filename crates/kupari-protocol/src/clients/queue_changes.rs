@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::api::{Failure, PaymentStatus};
 use crate::feed::backfill::refuse_possible_duplicates;
@@ -31,7 +31,7 @@ pub(super) fn cancel_payment(
         log_uncertainty_marker(step, id);
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_failure_deferred(&payment.request)
-        && (may_cancel_withdrawal || payment.request.payee != step.committee.ledger_payee())
+        && (may_cancel_withdrawal || payment.request.payee != step.membership.config.ledger_payee())
     {
         decide_failure(step, queue_index, Failure::Cancelled);
     } else if id_state == IdState::Cancelled
@@ -80,7 +80,7 @@ pub(super) fn confirm_payment(step: &mut Step, batch_builder: &mut BatchBuilder,
 }
 
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
-pub(super) fn reconcile_payee(step: &mut Step, batch_builder: &mut BatchBuilder, payee: MemberId) {
+pub(super) fn reconcile_payee(step: &mut Step, batch_builder: &mut BatchBuilder, payee: AccountId) {
     if step.state().get_reconciliation_index(payee).is_none() {
         step.record(PaymentsRecord::SetReconciliationIndex(payee));
     }
@@ -101,7 +101,7 @@ mod tests {
     fn repeated_cancellation_logs_a_missing_fingerprint_once() {
         let remittance = Remittance::new("id".to_owned(), String::new());
         let request =
-            PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
+            PaymentRequest { remittance, payee: AccountId(1), amount: 1, options: <_>::default() };
         let payment = AcceptedPayment { request, accepted_at_ms: 0 };
         for (body, expected_count) in [
             (HistoryBody::CancelledId("id".to_owned()), 1),

@@ -51,7 +51,7 @@ impl Submit {
         let mut accepted = Vec::new();
         let mut rows = Vec::with_capacity(payments.len());
         for mut request in payments {
-            if let Err(error) = request.validate(&step.committee, step.member) {
+            if let Err(error) = request.validate(&step.membership, step.member) {
                 rows.push(Err(error));
                 continue;
             }

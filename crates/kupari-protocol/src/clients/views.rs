@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::api::{
     AlertVersion, Balance, CheckVersion, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT,
@@ -92,7 +92,7 @@ pub(super) fn get_payment(
 pub(super) fn get_receipt(
     step: &Step,
     committed: &mut Committed<'_>,
-    payer: MemberId,
+    payer: AccountId,
     sequence: u64,
 ) -> io::Result<Result<Box<Receipt>, RequestError>> {
     let state = committed.state;
@@ -101,7 +101,7 @@ pub(super) fn get_receipt(
         false => state.get_uncovered_amount(Direction::Incoming, payer) > 0,
     };
     let is_certified =
-        step.committee.contains(payer) && sequence < state.cut().get_next_sequence(payer);
+        step.membership.registry.contains(payer) && sequence < state.cut().get_next_sequence(payer);
     Ok(match find_receipt(committed.history, payer, sequence)? {
         Some(receipt) => Ok(Box::new(receipt)),
         None if is_certified && is_fetching() => {
@@ -119,7 +119,7 @@ pub(super) fn create_listing(
     check_version: CheckVersion,
 ) -> Listing {
     let (state, statements) = (committed.state, committed.state.statements());
-    let (ledger, member_count) = (state.ledger(), step.committee.member_count());
+    let (ledger, member_count) = (state.ledger(), step.membership.registry.account_count());
     // A migrated view does not count its settlements, and any checkpoint may have caused one.
     let has_uncounted_settlement = ledger.is_migrated() && ledger.checkpoint_height > 0;
     let lookup = PaymentLookup::from_parts(step, state, HashMap::new());
@@ -131,7 +131,7 @@ pub(super) fn create_listing(
         .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
     let silent_counterparties = backfill.list_silent_counterparties(step);
     let list_totals = |direction, count| {
-        let counterparties = (0..).map(MemberId).take(count);
+        let counterparties = (0..).map(AccountId).take(count);
         let get_total = |counterparty| match silent_counterparties.contains(counterparty) {
             true => u64::MAX,
             false => state.get_coverage(direction, counterparty).total,
@@ -141,7 +141,7 @@ pub(super) fn create_listing(
     Listing {
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
-        settled_next_sequences: (step.committee.members())
+        settled_next_sequences: (step.membership.registry.accounts())
             .map(|payer| statements.get_settled_next_sequence(payer))
             .collect(),
         settled_time_ms: statements.get_settled_time_ms(),
@@ -275,7 +275,7 @@ mod tests {
         let step = Step::from_test_network(&TestNetwork::new(4, 100));
         let remittance = Remittance::new("id".to_owned(), String::new());
         let request =
-            PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
+            PaymentRequest { remittance, payee: AccountId(1), amount: 1, options: <_>::default() };
         let accepted = AcceptedPayment { request, accepted_at_ms: 0 };
         for is_recovered in [false, true] {
             let mut payment = OwnPayment::new(&accepted, PaymentStatus::Saved { sequence: 1 });

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use kupari_replication::{WitnessQuorum, WitnessRequest};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::WriterRecord;
-use kupari_types::{Committee, MemberId, MemberSet, SignedHeader};
+use kupari_types::{AccountId, MemberSet, Membership, SignedHeader};
 
 use super::create_send;
 use crate::Effect;
@@ -35,10 +35,10 @@ struct WitnessRound {
 }
 
 impl WitnessRound {
-    fn get_quorum(&self, committee: &Committee) -> Option<WitnessQuorum> {
-        (self.repliers.len() + 1 >= committee.quorum_size()).then(|| WitnessQuorum {
+    fn get_quorum(&self, membership: &Membership) -> Option<WitnessQuorum> {
+        (self.repliers.len() + 1 >= membership.committee.quorum_size()).then(|| WitnessQuorum {
             request: self.signed.request,
-            is_complete: self.complete_repliers.len() >= committee.quorum_size(),
+            is_complete: self.complete_repliers.len() >= membership.committee.quorum_size(),
             promised: self.promised,
             record: self.record,
         })
@@ -46,8 +46,8 @@ impl WitnessRound {
 }
 
 pub(crate) struct WitnessCaller {
-    committee: Arc<Committee>,
-    member: MemberId,
+    membership: Arc<Membership>,
+    member: AccountId,
     signer: Arc<dyn Signer>,
     round: Option<WitnessRound>,
     latest_signed: Option<SignedRequest>,
@@ -60,9 +60,9 @@ pub(crate) struct WitnessCaller {
 }
 
 impl WitnessCaller {
-    pub fn new(committee: Arc<Committee>, member: MemberId, signer: Arc<dyn Signer>) -> Self {
+    pub fn new(membership: Arc<Membership>, member: AccountId, signer: Arc<dyn Signer>) -> Self {
         Self {
-            committee,
+            membership,
             member,
             signer,
             round: None,
@@ -77,7 +77,7 @@ impl WitnessCaller {
     /// `record` under which this node leads, because the witness may have lost its disks.
     pub fn handle_connected(
         &mut self,
-        witness: MemberId,
+        witness: AccountId,
         record: Option<WriterRecord>,
     ) -> Option<Effect> {
         let current = self.round.as_ref().map(|round| round.signed.request);
@@ -88,7 +88,7 @@ impl WitnessCaller {
     /// Returns the quorum, if there is one with this reply.
     pub fn handle_reply(
         &mut self,
-        from: MemberId,
+        from: AccountId,
         request: WitnessRequest,
         is_complete: bool,
         register: Register,
@@ -104,7 +104,7 @@ impl WitnessCaller {
             if ballot <= round.promised && record <= round.record {
                 continue;
             }
-            if !signed.verify(&self.committee, self.member) {
+            if !signed.verify(&self.membership, self.member) {
                 round.forgers.insert(from);
                 return None;
             }
@@ -114,15 +114,15 @@ impl WitnessCaller {
         if is_complete {
             round.complete_repliers.insert(from);
         }
-        round.get_quorum(&self.committee)
+        round.get_quorum(&self.membership)
     }
 
     /// Returns the record in a reply's `register`, if it is the highest so far. A reply goes to every
     /// connected node of the member, so this shows a claim of a node that has no link to this one.
-    pub fn find_new_record(&mut self, from: MemberId, register: Register) -> Option<WriterRecord> {
+    pub fn find_new_record(&mut self, from: AccountId, register: Register) -> Option<WriterRecord> {
         let signed = register.iter_requests().max_by_key(SignedRequest::get_record)?;
         let record = signed.get_record().filter(|&record| record > self.highest_record)?;
-        if self.record_forgers.contains(from) || !signed.verify(&self.committee, self.member) {
+        if self.record_forgers.contains(from) || !signed.verify(&self.membership, self.member) {
             self.record_forgers.insert(from);
             return None;
         }
@@ -131,11 +131,11 @@ impl WitnessCaller {
     }
 
     /// Returns whether this member has signed `signed`, and its index is the highest in any reply.
-    pub fn check_new_header(&mut self, from: MemberId, signed: &SignedHeader) -> bool {
+    pub fn check_new_header(&mut self, from: AccountId, signed: &SignedHeader) -> bool {
         if signed.header.index <= self.highest_header_index || self.record_forgers.contains(from) {
             return false;
         }
-        if signed.header.payer != self.member || !signed.verify(&self.committee) {
+        if signed.header.payer != self.member || !signed.verify(&self.membership) {
             self.record_forgers.insert(from);
             return false;
         }
@@ -149,7 +149,7 @@ impl WitnessCaller {
         &mut self,
         now_ms: u64,
         request: Option<WitnessRequest>,
-        connected: &BTreeSet<MemberId>,
+        connected: &BTreeSet<AccountId>,
         effects: &mut VecDeque<Effect>,
     ) -> Option<WitnessQuorum> {
         if request != self.round.as_ref().map(|round| round.signed.request) {
@@ -167,14 +167,14 @@ impl WitnessCaller {
         }
         let round = self.round.as_mut().filter(|round| round.resend_ms <= now_ms)?;
         round.resend_ms = now_ms + (now_ms - round.started_ms).clamp(MIN_RESEND_MS, MAX_RESEND_MS);
-        let awaited = (self.committee.members()).filter(|&witness| {
+        let awaited = (self.membership.registry.accounts()).filter(|&witness| {
             witness != self.member && !round.complete_repliers.contains(witness)
         });
         let is_early_repeat = (1..REPLY_TIMEOUT_MS).contains(&(now_ms - round.started_ms));
         let has_copy = |witness| connected.contains(&witness) || round.repliers.contains(witness);
         let awaited = awaited.filter(|&witness| !is_early_repeat || !has_copy(witness));
         effects.extend(awaited.map(|to| create_send(to, FailoverMessage::Request(round.signed))));
-        round.get_quorum(&self.committee)
+        round.get_quorum(&self.membership)
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
@@ -184,7 +184,7 @@ impl WitnessCaller {
     fn sign_request(&mut self, request: WitnessRequest) -> SignedRequest {
         self.latest_signed.take_if(|signed| signed.request != request);
         *self.latest_signed.get_or_insert_with(|| {
-            let message = SignedRequest::get_signed_message(&self.committee, &request);
+            let message = SignedRequest::get_signed_message(&self.membership, &request);
             SignedRequest { request, signature: self.signer.sign(&message) }
         })
     }

@@ -10,7 +10,7 @@ use super::*;
 use crate::SiblingMessage;
 use crate::message::{NodeMessage, Register, SignedRequest};
 
-const PAIR: MemberId = MemberId(0);
+const PAIR: AccountId = AccountId(0);
 
 fn create_store(ballot: u64) -> WitnessRequest {
     WitnessRequest::Store(WriterRecord { ballot, ..WriterRecord::default() })
@@ -203,14 +203,14 @@ fn excluded_node_completes_no_request() {
 fn reply_to_another_node_reveals_its_record_only_if_signed() {
     let network = TestNetwork::new(4, 0);
     let signer = network.keys[0].clone();
-    let message = SignedRequest::get_signed_message(&network.committee, &create_store(5));
+    let message = SignedRequest::get_signed_message(&network.membership, &create_store(5));
     let genuine = SignedRequest { request: create_store(5), signature: signer.sign(&message) };
-    let mut caller = WitnessCaller::new(network.committee, PAIR, signer);
+    let mut caller = WitnessCaller::new(network.membership, PAIR, signer);
     let replies = [(1, create_unsigned(create_store(8))), (2, genuine), (3, genuine)];
     let ballots = replies.map(|(witness, signed)| {
         let mut register = Register::default();
         register.add_request(signed);
-        caller.find_new_record(MemberId(witness), register).map(|record| record.ballot)
+        caller.find_new_record(AccountId(witness), register).map(|record| record.ballot)
     });
     assert_eq!(ballots, [None, Some(5), None]);
 }
@@ -219,14 +219,14 @@ fn reply_to_another_node_reveals_its_record_only_if_signed() {
 fn quorum_counts_each_member_once_and_takes_only_signed_records() {
     let network = TestNetwork::new(7, 0);
     let (signer, request) = (network.keys[0].clone(), WitnessRequest::Prepare(9));
-    let message = SignedRequest::get_signed_message(&network.committee, &create_store(5));
+    let message = SignedRequest::get_signed_message(&network.membership, &create_store(5));
     let genuine = SignedRequest { request: create_store(5), signature: signer.sign(&message) };
-    let mut caller = WitnessCaller::new(network.committee, PAIR, signer);
+    let mut caller = WitnessCaller::new(network.membership, PAIR, signer);
     caller.advance(0, Some(request), &Default::default(), &mut VecDeque::new());
     let mut add_reply = |witness, request, is_complete, kept| {
         let mut register = Register::default();
         register.add_request(kept);
-        let quorum = caller.handle_reply(MemberId(witness), request, is_complete, register);
+        let quorum = caller.handle_reply(AccountId(witness), request, is_complete, register);
         quorum.map(|quorum| (quorum.is_complete, quorum.record.ballot))
     };
     assert_eq!(add_reply(1, request, true, create_unsigned(create_store(8))), None);
@@ -242,14 +242,14 @@ fn quorum_counts_each_member_once_and_takes_only_signed_records() {
 #[test]
 fn header_in_a_reply_counts_only_if_the_member_has_signed_it() {
     let network = TestNetwork::new(5, 0);
-    let mut cut = Cut::new(&network.committee);
+    let mut cut = Cut::new(&network.membership);
     let [first, second] = [(); 2].map(|()| network.pay(&mut cut, PAIR, &[]).signed().clone());
     let forged = SignedHeader { signature: first.signature, ..second.clone() };
-    let foreign = network.pay(&mut cut, MemberId(2), &[]).signed().clone();
-    let mut caller = WitnessCaller::new(network.committee, PAIR, network.keys[0].clone());
+    let foreign = network.pay(&mut cut, AccountId(2), &[]).signed().clone();
+    let mut caller = WitnessCaller::new(network.membership, PAIR, network.keys[0].clone());
     let replies =
         [(1, &forged), (2, &foreign), (3, &first), (4, &first), (1, &second), (4, &second)];
     let results =
-        replies.map(|(witness, signed)| caller.check_new_header(MemberId(witness), signed));
+        replies.map(|(witness, signed)| caller.check_new_header(AccountId(witness), signed));
     assert_eq!(results, [false, false, true, false, false, true]);
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
@@ -35,9 +35,9 @@ const MAX_CONNECTING_TICKS: u32 = 28;
 #[derive(Default)]
 pub(crate) struct UplinkMonitor {
     /// The other members to whose leaders this node has links.
-    pub connected: BTreeSet<MemberId>,
+    pub connected: BTreeSet<AccountId>,
     /// The other members of which a standby node has answered.
-    answered: BTreeSet<MemberId>,
+    answered: BTreeSet<AccountId>,
     has_had_quorum: bool,
     /// The largest size of `connected` at any tick, and the ticks since it grew.
     peak_connected_count: usize,
@@ -57,7 +57,7 @@ pub(crate) struct UplinkMonitor {
 }
 
 impl UplinkMonitor {
-    pub fn add_connected(&mut self, member: MemberId) {
+    pub fn add_connected(&mut self, member: AccountId) {
         self.connected.insert(member);
         self.answered.remove(&member);
     }
@@ -76,7 +76,7 @@ impl UplinkMonitor {
         }
     }
 
-    pub fn handle_pong(&mut self, from: MemberId) {
+    pub fn handle_pong(&mut self, from: AccountId) {
         (self.has_pong, self.silent_tick_count) = (true, 0);
         if !self.connected.contains(&from) {
             self.answered.insert(from);
@@ -94,8 +94,8 @@ impl UplinkMonitor {
     pub fn advance(
         &mut self,
         now_ms: u64,
-        committee: &Committee,
-        (member, replica): (MemberId, ReplicaId),
+        membership: &Membership,
+        (member, replica): (AccountId, ReplicaId),
         rng: &mut StdRng,
         effects: &mut VecDeque<Effect>,
     ) -> bool {
@@ -121,7 +121,7 @@ impl UplinkMonitor {
                 self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
             }
             self.grace_tick_count = self.grace_tick_count.saturating_sub(1);
-            if leader_count >= committee.quorum_size() {
+            if leader_count >= membership.committee.quorum_size() {
                 (self.leaderless_tick_count, self.answered) = Default::default();
             } else if self.has_had_quorum {
                 let phase = self.leaderless_tick_count % STANDBY_PERIOD_TICKS;
@@ -132,7 +132,8 @@ impl UplinkMonitor {
                             || self.connected.contains(&other)
                             || self.answered.contains(&other)
                     };
-                    pinged.extend(committee.members().filter(|&other| !is_reached(other)));
+                    pinged
+                        .extend(membership.registry.accounts().filter(|&other| !is_reached(other)));
                 }
                 self.leaderless_tick_count += 1;
             }
@@ -141,9 +142,9 @@ impl UplinkMonitor {
             );
         }
         let reached_count = self.count_reached_members();
-        if reached_count >= committee.quorum_size() {
+        if reached_count >= membership.committee.quorum_size() {
             (self.grace_tick_count, self.has_had_quorum) = (MAX_MINORITY_TICKS, true);
-        } else if reached_count <= committee.fault_tolerance() {
+        } else if reached_count <= membership.committee.fault_tolerance() {
             self.grace_tick_count = 0;
         }
         self.has_pong && self.grace_tick_count > 0 && self.silent_tick_count < MAX_SILENT_TICKS

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::Exclusion;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{MemberId, RateLimit, SignedHeader};
+use kupari_types::{AccountId, RateLimit, SignedHeader};
 
 use super::create_send;
 use crate::message::{FailoverMessage, Register, SignedRequest, WitnessMessage};
@@ -33,7 +33,7 @@ const MAX_WAITING_COUNT: usize = 4_096;
 /// What a node stores as a witness, apart from its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WitnessTable {
-    registers: BTreeMap<MemberId, Register>,
+    registers: BTreeMap<AccountId, Register>,
     /// This node wrote its own member's log alone.
     pub(crate) is_sole_writer: bool,
     /// This node's index when it last had a leader, if its member used the register.
@@ -42,7 +42,7 @@ pub struct WitnessTable {
 
 impl WitnessTable {
     /// Returns the highest record of `member` in the table, if there is one.
-    pub fn get_record(&self, member: MemberId) -> Option<WriterRecord> {
+    pub fn get_record(&self, member: AccountId) -> Option<WriterRecord> {
         self.registers.get(&member)?.iter_requests().filter_map(|signed| signed.get_record()).max()
     }
 }
@@ -65,7 +65,7 @@ pub(crate) struct Witness {
     written_version: u64,
     /// Each message leaves once the version beside it is durable.
     waiting: VecDeque<(u64, Effect)>,
-    request_limits: BTreeMap<MemberId, RateLimit>,
+    request_limits: BTreeMap<AccountId, RateLimit>,
 }
 
 fn create_sibling_send(to: ReplicaId, message: WitnessMessage) -> Effect {
@@ -140,7 +140,7 @@ impl Witness {
     pub fn handle_request(
         &mut self,
         now_ms: u64,
-        member: MemberId,
+        member: AccountId,
         signed: SignedRequest,
         latest_header: Option<SignedHeader>,
         effects: &mut VecDeque<Effect>,
@@ -231,7 +231,7 @@ impl Witness {
 
     fn merge_requests(
         &mut self,
-        member: MemberId,
+        member: AccountId,
         requests: impl IntoIterator<Item = SignedRequest>,
     ) -> Register {
         let register = self.table.registers.entry(member).or_default();

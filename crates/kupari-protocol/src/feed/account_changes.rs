@@ -48,7 +48,7 @@ pub(crate) fn list_history_totals(
 }
 
 fn list_totals(step: &Step, view: &LedgerView) -> [u128; 4] {
-    let genesis = &step.committee.genesis().members[step.member.index()];
+    let genesis = &step.membership.config.genesis().members[step.member.index()];
     let account = view.get_account(step.member);
     let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
     let slashed = genesis.bond_minor.saturating_sub(account.bond);

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 
 use self::forgotten_batch::keep_forgotten_head;
 use self::late_details::deliver_late_details;
@@ -72,24 +72,24 @@ struct Fetch {
 
 #[derive(Default)]
 pub(crate) struct Backfill {
-    fetches: BTreeMap<(Direction, MemberId), Fetch>,
+    fetches: BTreeMap<(Direction, AccountId), Fetch>,
     /// The member's head index when its outgoing coverage was last compared with the cut.
     checked_index: Option<u64>,
     /// The same for the latest head that a recovery has examined.
     recovered_index: u64,
     /// By payer, the `from_sequence` of the latest query for the details in a hole of its feed.
-    hole_queries: BTreeMap<MemberId, u64>,
+    hole_queries: BTreeMap<AccountId, u64>,
     next_hole_scan_ms: u64,
     /// By payer, a recent sequence number below which the feed lacked nothing. A fetch starts there,
     /// because the latest receipt may be far back in the payer's history.
-    complete_sequences: BTreeMap<MemberId, u64>,
+    complete_sequences: BTreeMap<AccountId, u64>,
     /// What this node observed before it led.
     pub inherited_stalls: FeedStalls,
 }
 
 impl Backfill {
     /// Keeps fetching from `payer` until its feed is complete. Returns since when that has stalled.
-    pub fn require_incoming(&mut self, step: &mut Step, payer: MemberId) -> u64 {
+    pub fn require_incoming(&mut self, step: &mut Step, payer: AccountId) -> u64 {
         let progress = &mut self.get_fetch(step, Incoming, payer).progress;
         let covered_total = step.state().get_coverage(Incoming, payer).total;
         let uncovered_amount = step.state().get_uncovered_amount(Incoming, payer);
@@ -98,18 +98,18 @@ impl Backfill {
     }
 
     /// Notes that the feed has reported payments of `payer` as a sum.
-    pub fn handle_reported_gap(&mut self, step: &mut Step, payer: MemberId) {
+    pub fn handle_reported_gap(&mut self, step: &mut Step, payer: AccountId) {
         self.get_fetch(step, Incoming, payer).progress.handle_reported_gap(step.now_ms());
     }
 
     /// Returns when the pages of `payer` last advanced, unless they have passed `sequence`.
-    pub fn get_approach_ms(&self, payer: MemberId, sequence: u64) -> Option<u64> {
+    pub fn get_approach_ms(&self, payer: AccountId, sequence: u64) -> Option<u64> {
         let fetch = self.fetches.get(&(Incoming, payer))?;
         (fetch.scanned_sequence <= sequence).then_some(fetch.progress.page_ms())
     }
 
     /// Returns where `payer` says that it lacks receipts.
-    pub fn get_gap(&self, payer: MemberId) -> Option<ReceiptGap> {
+    pub fn get_gap(&self, payer: AccountId) -> Option<ReceiptGap> {
         self.fetches.get(&(Incoming, payer))?.gap
     }
 
@@ -121,7 +121,7 @@ impl Backfill {
         self.fetches.iter().filter(|(_, fetch)| is_silent(fetch)).map(|(key, _)| key.1).collect()
     }
 
-    fn get_fetch(&mut self, step: &mut Step, direction: Direction, peer: MemberId) -> &mut Fetch {
+    fn get_fetch(&mut self, step: &mut Step, direction: Direction, peer: AccountId) -> &mut Fetch {
         let complete_sequence =
             self.complete_sequences.get(&peer).filter(|_| direction == Incoming);
         let [payer, payee] = step.state().get_pair(direction, peer);
@@ -146,7 +146,7 @@ impl Backfill {
 
     /// Makes the queries to `peer` due, but behind the older ones: peers that keep reconnecting
     /// could otherwise occupy all of `MAX_ACTIVE_QUERIES`.
-    pub fn handle_connected(&mut self, step: &mut Step, peer: MemberId) {
+    pub fn handle_connected(&mut self, step: &mut Step, peer: AccountId) {
         for direction in [Incoming, Outgoing] {
             let fetch = self.fetches.entry((direction, peer));
             fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(step.now_ms()));
@@ -173,7 +173,7 @@ impl Backfill {
         self.send_queries(step, is_overloaded);
         if step.poll_deadline(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = step.schedule(step.tuning.details_timeout_ms / 4);
-            for payer in step.committee.members() {
+            for payer in step.membership.registry.accounts() {
                 self.query_hole(step, payer);
                 if step.state().get_uncovered_amount(Incoming, payer) == 0
                     && let sequence @ 2.. = step.state().cut().get_next_sequence(payer)
@@ -218,13 +218,13 @@ impl Backfill {
         {
             return;
         }
-        for payee in step.committee.members() {
+        for payee in step.membership.registry.accounts() {
             if step.state().get_uncovered_amount(Outgoing, payee) > 0 {
                 self.get_fetch(step, Outgoing, payee);
             }
         }
         // The ledger sees only the sum of the withdrawals.
-        let ledger = step.committee.ledger_payee();
+        let ledger = step.membership.config.ledger_payee();
         if step.state().get_uncovered_amount(Outgoing, ledger) > 0 {
             finish_outgoing(
                 step,
@@ -235,7 +235,7 @@ impl Backfill {
         }
     }
 
-    fn query_hole(&mut self, step: &mut Step, payer: MemberId) {
+    fn query_hole(&mut self, step: &mut Step, payer: AccountId) {
         if let Some((start, _)) = step.state().get_coverage(Incoming, payer).hole {
             let from_sequence = start.max(self.hole_queries.get(&payer).copied().unwrap_or(0));
             self.hole_queries.insert(payer, from_sequence);
@@ -245,7 +245,7 @@ impl Backfill {
     }
 
     /// Returns whether an arriving page is of use. If so, its query stays active while it waits.
-    pub fn admit_page(&mut self, step: &Step, peer: MemberId, query: ReceiptQuery) -> bool {
+    pub fn admit_page(&mut self, step: &Step, peer: AccountId, query: ReceiptQuery) -> bool {
         if let Some(fetch) = self.fetches.get_mut(&(query.direction, peer))
             && fetch.outstanding == Some(query)
         {
@@ -255,7 +255,7 @@ impl Backfill {
     }
 
     /// Returns whether a page that answers `query` from `peer` is of use.
-    pub fn is_expected(&self, step: &Step, peer: MemberId, query: ReceiptQuery) -> bool {
+    pub fn is_expected(&self, step: &Step, peer: AccountId, query: ReceiptQuery) -> bool {
         let hole = step.state().get_coverage(Incoming, peer).hole;
         self.fetches
             .get(&(query.direction, peer))
@@ -271,7 +271,7 @@ impl Backfill {
         fetch_queue: &mut FetchQueue,
         batch_builder: &mut BatchBuilder,
         committed: &mut Committed<'_>,
-        peer: MemberId,
+        peer: AccountId,
         page: VerifiedPage,
     ) -> io::Result<Result<(), InvalidData>> {
         let mut page = page.into_page();
@@ -306,7 +306,7 @@ impl Fetch {
         &mut self,
         step: &mut Step,
         batch_builder: &mut BatchBuilder,
-        peer: MemberId,
+        peer: AccountId,
         page: ReceiptPage,
     ) -> bool {
         let ReceiptPage { query, mut receipts, mut next_sequence, gap } = page;
@@ -374,7 +374,7 @@ mod tests {
     fn reconnecting_peers_do_not_starve_a_query() {
         let mut step = Step::from_test_network(&TestNetwork::new(MAX_ACTIVE_QUERIES + 2, 0));
         let (mut backfill, payers) =
-            (Backfill::default(), Vec::from_iter(step.committee.members()));
+            (Backfill::default(), Vec::from_iter(step.membership.registry.accounts()));
         let [_, reconnecting_payers @ .., last_payer] = &payers[..] else { unreachable!() };
         for &payer in &payers[1..] {
             backfill.require_incoming(&mut step, payer);

@@ -1,6 +1,6 @@
 //! Passes each [`FeedMessage`] to the role that it concerns.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::Feed;
 use super::message::FeedMessage;
@@ -23,7 +23,7 @@ impl Feed {
         &mut self,
         step: &mut Step,
         pacemaker: &Pacemaker,
-        from: MemberId,
+        from: AccountId,
         message: FeedMessage,
     ) -> Result<Option<FeedJob>, InvalidData> {
         match message {

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{CertificateVerifier, HeaderBody, MemberId, Receipt, get_generation};
+use kupari_types::{AccountId, CertificateVerifier, HeaderBody, Receipt, get_generation};
 
 use super::backfill::import_late_details;
 use super::incoming::Inboxes;
@@ -45,7 +45,7 @@ struct Progress {
 #[derive(Default)]
 pub(crate) struct Importer {
     /// By payer and batch index.
-    progress: BTreeMap<(MemberId, u64), Progress>,
+    progress: BTreeMap<(AccountId, u64), Progress>,
     next_scan_ms: u64,
 }
 
@@ -96,7 +96,7 @@ fn verify_receipt(
     receipt: &Receipt,
 ) -> Result<(), String> {
     receipt.verify(verifier).map_err(|error| error.to_string())?;
-    if receipt.payee != step.member || !step.committee.contains(receipt.payer()) {
+    if receipt.payee != step.member || !step.membership.registry.contains(receipt.payer()) {
         Err("the payee is another member".to_owned())
     } else if is_omitted_by_seal(step.state(), receipt) {
         Err("the ledger has sealed the payer's chain without this payment".to_owned())
@@ -106,7 +106,7 @@ fn verify_receipt(
 }
 
 /// Returns the index of the last header in the cut that `payer` signed itself.
-fn get_last_signed_index(state: &MemberState, payer: MemberId) -> u64 {
+fn get_last_signed_index(state: &MemberState, payer: AccountId) -> u64 {
     match state.cut().get_head(payer).map(|head| &head.header().body) {
         Some(&HeaderBody::Seal { previous_index }) => previous_index,
         _ => state.cut().get_index(payer),
@@ -142,7 +142,7 @@ impl Importer {
 
     /// Shows everybody the certificate that has been due for longest. Its endorsers hold the batch and
     /// its ancestors, apply them and announce that.
-    fn broadcast_certificate(&mut self, step: &mut Step, payers: &BTreeSet<MemberId>) {
+    fn broadcast_certificate(&mut self, step: &mut Step, payers: &BTreeSet<AccountId>) {
         let get_key = |receipt: &Receipt| (receipt.payer(), receipt.certified.header.index);
         let unapplied =
             payers.iter().filter_map(|&payer| step.state().find_unapplied_receipt(payer));
@@ -163,7 +163,7 @@ impl Importer {
 
     /// Delivers the applied receipts of `payer` if they are all that its feed lacks. Otherwise only
     /// `inboxes` knows whether an earlier payment is missing, so it gets their remittances.
-    fn deliver_receipts(&mut self, step: &mut Step, inboxes: &mut Inboxes, payer: MemberId) {
+    fn deliver_receipts(&mut self, step: &mut Step, inboxes: &mut Inboxes, payer: AccountId) {
         let state = step.state();
         let last_index = get_last_signed_index(state, payer);
         let (mut deliverable, mut amount) = (Vec::new(), 0);
@@ -205,7 +205,7 @@ impl Importer {
         for receipt in Vec::from_iter(finished.take(MAX_LOOKUPS_PER_SCAN).cloned()) {
             let (payer, index) = (receipt.payer(), receipt.certified.header.index);
             if is_omitted_by_seal(step.state(), &receipt) {
-                let payer = step.committee.get_name(payer);
+                let payer = step.membership.registry.get_name(payer);
                 tracing::error!(
                     payer,
                     index,

@@ -9,7 +9,7 @@ pub(crate) use self::early::limit_fetch_delay_ms;
 use std::collections::{BTreeMap, VecDeque};
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, Receipt, RemittanceProof};
+use kupari_types::{AccountId, Receipt, RemittanceProof};
 
 use self::early::{EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
@@ -39,7 +39,7 @@ struct Inbox {
 }
 
 pub(crate) struct Inboxes {
-    inboxes: BTreeMap<MemberId, Inbox>,
+    inboxes: BTreeMap<AccountId, Inbox>,
     early: EarlyRemittances,
     /// Set while there is no inbox. Nothing then needs a scan before the cut version changes, or before
     /// this deadline.
@@ -49,7 +49,12 @@ pub(crate) struct Inboxes {
 impl Inboxes {
     pub fn new(step: &Step) -> Self {
         Self {
-            inboxes: step.committee.members().map(|payer| (payer, Inbox::default())).collect(),
+            inboxes: step
+                .membership
+                .registry
+                .accounts()
+                .map(|payer| (payer, Inbox::default()))
+                .collect(),
             early: EarlyRemittances::new(step),
             idle: None,
         }
@@ -58,7 +63,7 @@ impl Inboxes {
     pub fn handle_remittances(
         &mut self,
         step: &Step,
-        payer: MemberId,
+        payer: AccountId,
         index: u64,
         proof: RemittanceProof,
         certificate_timeout_ms: u64,
@@ -129,7 +134,7 @@ impl Inboxes {
 
 impl Inbox {
     /// Returns whether anything is still outstanding.
-    fn advance(&mut self, step: &mut Step, backfill: &mut Backfill, payer: MemberId) -> bool {
+    fn advance(&mut self, step: &mut Step, backfill: &mut Backfill, payer: AccountId) -> bool {
         self.deliver_ready(step, backfill, payer);
         if step.state().get_uncovered_amount(Incoming, payer) == 0 {
             return false;
@@ -155,7 +160,7 @@ impl Inbox {
         true
     }
 
-    fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: MemberId) {
+    fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: AccountId) {
         while let Some(next) = self.undelivered.front() {
             let coverage = *step.state().get_coverage(Incoming, payer);
             let header = &next.receipt.certified.header;
@@ -180,7 +185,7 @@ impl Inbox {
     /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
     /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
     /// exceeds its certified total.
-    fn report_gap(&mut self, step: &mut Step, backfill: &mut Backfill, payer: MemberId) {
+    fn report_gap(&mut self, step: &mut Step, backfill: &mut Backfill, payer: AccountId) {
         let (cut, coverage) = (step.state().cut(), step.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
             Some(next) => (next.receipt.certified.header.first_sequence, next.total_before),

@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex};
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{CertificateVerifier, MemberId, Receipt};
+use kupari_types::{AccountId, CertificateVerifier, Receipt};
 
 use crate::Effect;
 use crate::message::ReceiptPage;
@@ -25,7 +25,7 @@ const MAX_INLINE_BYTES: usize = 8 << 10;
 /// The verification of one page of receipts, which may take several milliseconds.
 #[derive(Clone)]
 pub struct PageCheck {
-    peer: MemberId,
+    peer: AccountId,
     page: ReceiptPage,
     /// Checks take turns with certificates, so that no two of them verify the same one.
     verifier: Arc<Mutex<CertificateVerifier>>,
@@ -34,7 +34,7 @@ pub struct PageCheck {
 /// The result of a [`PageCheck`].
 #[derive(Clone, Debug)]
 pub struct CheckedPage {
-    peer: MemberId,
+    peer: AccountId,
     result: Result<VerifiedPage, InvalidData>,
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct PageChecker {
 
 impl PageChecker {
     pub fn new(step: &Step) -> Self {
-        let verifier = CertificateVerifier::new(step.committee.clone(), CERTIFICATE_CAPACITY);
+        let verifier = CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY);
         Self { verifier: Arc::new(Mutex::new(verifier)) }
     }
 
@@ -57,7 +57,7 @@ impl PageChecker {
         &self,
         step: &mut Step,
         verifier: &mut CertificateVerifier,
-        peer: MemberId,
+        peer: AccountId,
         page: ReceiptPage,
     ) -> Option<CheckedPage> {
         let get_index = |receipt: &Receipt| receipt.certified.header.index;
@@ -98,7 +98,7 @@ impl fmt::Debug for PageCheck {
 
 impl CheckedPage {
     /// Returns the sender of the page, and the validation.
-    pub(crate) fn into_parts(self) -> (MemberId, Result<VerifiedPage, InvalidData>) {
+    pub(crate) fn into_parts(self) -> (AccountId, Result<VerifiedPage, InvalidData>) {
         (self.peer, self.result)
     }
 }
@@ -140,12 +140,12 @@ mod tests {
     use crate::chain::Chain;
     use crate::message::{Direction, ReceiptQuery};
 
-    const PAYER: MemberId = MemberId(1);
+    const PAYER: AccountId = AccountId(1);
 
     /// Returns member 0, and a page with `receipt_count` of its receipts in different bundles.
     fn create_page(receipt_count: usize) -> (Step, PageChecker, ReceiptPage) {
         let network = TestNetwork::new(4, 1_000);
-        let (step, mut cut) = (Step::from_test_network(&network), Cut::new(&network.committee));
+        let (step, mut cut) = (Step::from_test_network(&network), Cut::new(&network.membership));
         let create_receipt = |_| {
             let batch = network.pay(&mut cut, PAYER, &[(step.member, 1)]);
             let head = Head::clone(cut.get_head(PAYER).unwrap());

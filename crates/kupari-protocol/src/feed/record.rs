@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::Settlement;
-use kupari_types::{Head, MemberId, PaymentChunk, Receipt, RemittanceProof};
+use kupari_types::{AccountId, Head, PaymentChunk, Receipt, RemittanceProof};
 
 use crate::api::{FeedCorrection, MissingRange};
 use crate::formats::define_tagged_enum;
@@ -19,14 +19,14 @@ define_tagged_enum! {
         Deliver(Receipt) = 9,
         /// A `Deliver` of payments in the head of `payer`, which is half of a receipt's bytes.
         DeliverFromHead {
-            payer: MemberId,
+            payer: AccountId,
             chunks: Vec<PaymentChunk>,
             remittances: Option<RemittanceProof>,
         } = 10,
         /// Goes on without the details of saved payments.
         ReportMissing(Direction, MissingRange) = 11,
         /// Fills the oldest part of the hole in a payer's feed, up to `next_sequence`.
-        DeliverLate { payer: MemberId, receipts: Vec<Receipt>, next_sequence: u64 } = 12,
+        DeliverLate { payer: AccountId, receipts: Vec<Receipt>, next_sequence: u64 } = 12,
         /// A `ReportMissing` that has an event in both directions, and that receipt pages mention.
         ReportRange(Direction, MissingRange) = 27,
         /// Adds the next statements, oldest first. The ledger has lost any others up to `last_number`.
@@ -36,7 +36,7 @@ define_tagged_enum! {
         /// Keeps a receipt that a client imported, in place of any other of its batch.
         KeepReceipt(Arc<Receipt>) = 33,
         /// Drops the imported receipt of this payer and batch index.
-        DropReceipt(MemberId, u64) = 34,
+        DropReceipt(AccountId, u64) = 34,
         /// Starts a revision, and discards the statements after that of this settlement, or all.
         StartRevision(Option<Arc<Settlement>>) = 41,
         /// Notes that no client saw a later incoming payment than those in the cut before the rollback.

@@ -1,6 +1,6 @@
 //! The client requests about events and receipts.
 
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::api::EventStart;
 #[cfg(doc)]
@@ -23,7 +23,7 @@ define_tagged_enum! {
         /// Answered with [`Response::Receipt`] for a payment that this member sent or received.
         GetReceipt {
             /// The payment's payer.
-            payer: MemberId,
+            payer: AccountId,
             /// The payment's sequence number.
             sequence: u64,
         } = 4,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 use crate::message::Direction::Incoming;
 use crate::state::MemberState;
@@ -14,17 +14,20 @@ const SAMPLE_INTERVAL_MS: u64 = 1_000;
 #[derive(Clone, Default)]
 pub(crate) struct FeedStalls {
     /// By payer with payments that are not in the history: the history's total, and when it was first seen.
-    stalls: BTreeMap<MemberId, (u64, u64)>,
+    stalls: BTreeMap<AccountId, (u64, u64)>,
     next_sample_ms: u64,
 }
 
 impl FeedStalls {
-    pub fn sample_state(&mut self, committee: &Committee, state: &MemberState, now_ms: u64) {
+    pub fn sample_state(&mut self, membership: &Membership, state: &MemberState, now_ms: u64) {
         if now_ms < self.next_sample_ms {
             return;
         }
         self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
-        let payers = committee.members().filter(|&it| state.get_uncovered_amount(Incoming, it) > 0);
+        let payers = membership
+            .registry
+            .accounts()
+            .filter(|&it| state.get_uncovered_amount(Incoming, it) > 0);
         let stalls = payers.map(|payer| {
             let total = state.get_coverage(Incoming, payer).total;
             (payer, (total, self.find_start_ms(payer, total).unwrap_or(now_ms)))
@@ -33,7 +36,7 @@ impl FeedStalls {
     }
 
     /// Returns since when the history has lacked the payments of `payer` after `total`.
-    pub fn find_start_ms(&self, payer: MemberId, total: u64) -> Option<u64> {
+    pub fn find_start_ms(&self, payer: AccountId, total: u64) -> Option<u64> {
         let &(stalled_total, start_ms) = self.stalls.get(&payer)?;
         (stalled_total == total).then_some(start_ms)
     }

@@ -8,7 +8,7 @@ pub(crate) mod statements;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
@@ -20,7 +20,7 @@ use crate::state::{MemberState, Statements};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FeedState {
     /// By counterparty, the span of all ranges that were reported as a sum.
-    pub gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    pub gaps: BTreeMap<(Direction, AccountId), ReceiptGap>,
     /// The number of `FeedRecord::ImportDetails`, which shows whether one is not committed yet.
     pub import_count: u64,
     pub imported_receipts: ImportedReceipts,
@@ -44,12 +44,12 @@ impl Section for FeedState {
 }
 
 impl FeedState {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(membership: &Membership) -> Self {
         Self {
             gaps: BTreeMap::new(),
             import_count: 0,
             imported_receipts: ImportedReceipts::new(),
-            statements: Statements::new(committee),
+            statements: Statements::new(membership),
             revisions: Revisions::default(),
             repeatable_totals: Vec::new(),
             is_feed_corrected: false,
@@ -73,7 +73,7 @@ impl MemberState {
     pub(crate) fn get_gap(
         &self,
         direction: Direction,
-        counterparty: MemberId,
+        counterparty: AccountId,
     ) -> Option<ReceiptGap> {
         self.feed.gaps.get(&(direction, counterparty)).copied()
     }

@@ -72,7 +72,7 @@ impl StatementKeeper {
         self.next_fetch_ms = step.schedule(FETCH_TIMEOUT_MS);
         let last = settlement_count.min(count + MAX_PAIRED_SETTLEMENT_LIMIT);
         step.effects.push(Effect::FetchSettlements(SettlementQuery {
-            member: step.member.0,
+            member: step.member,
             last,
             limit: MAX_PAIRED_SETTLEMENT_LIMIT.min(last - get_latest_number(step)),
             with_pairs: true,

@@ -8,7 +8,7 @@ use kupari_types::crypto::Signature;
 use kupari_types::encoding::{DeltaCodec, get_encoded_size};
 use kupari_types::text::find_other_normal_form;
 use kupari_types::{
-    CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceLayout,
+    AccountId, CertifiedHeader, Head, Header, PaymentList, Receipt, ReceiptGroup, RemittanceLayout,
     RemittanceSet, SignedHeader,
 };
 
@@ -172,7 +172,7 @@ pub(crate) fn split_payments<'a>(
 
 impl SentBatch {
     /// Returns the receipt for `payee`, if the batch pays it.
-    pub(super) fn create_receipt(&self, payee: MemberId) -> Option<Receipt> {
+    pub(super) fn create_receipt(&self, payee: AccountId) -> Option<Receipt> {
         self.payments.iter().find(|payment| payment.request.payee == payee)?;
         let (list, remittances) = split_payments(
             Some(&self.certified.header),
@@ -211,14 +211,13 @@ pub fn derive_spelling_key(id_key: &[u8]) -> Option<Vec<u8>> {
 
 /// Returns the key of a batch or, with a `payee`, of that payee's part of it. Keys sort by payer
 /// and then by sequence number, so the batch of a payment is the first key at or after its number.
-pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: MemberId) -> Vec<u8> {
-    [&b"s"[..], &payer.0.to_be_bytes(), &last_sequence.to_be_bytes(), &payee.0.to_be_bytes()]
-        .concat()
+pub(super) fn create_batch_key(payer: AccountId, last_sequence: u64, payee: AccountId) -> Vec<u8> {
+    [&b"s"[..], &payer.to_key_bytes(), &last_sequence.to_be_bytes(), &payee.to_key_bytes()].concat()
 }
 
 /// Returns the key of a [`HistoryBody::ReleasedLock`]. No two of one payer share a sequence number.
-pub(super) fn create_released_lock_key(payer: MemberId, last_sequence: u64) -> Vec<u8> {
-    [&b"r"[..], &payer.0.to_be_bytes(), &last_sequence.to_be_bytes()].concat()
+pub(super) fn create_released_lock_key(payer: AccountId, last_sequence: u64) -> Vec<u8> {
+    [&b"r"[..], &payer.to_key_bytes(), &last_sequence.to_be_bytes()].concat()
 }
 
 /// Returns the key of a statement. The one with the member's own payment is the first key at or after
@@ -244,7 +243,7 @@ impl HistoryEntry {
         }
     }
 
-    pub(super) fn find_receipt(&self, payer: MemberId) -> Option<&Receipt> {
+    pub(super) fn find_receipt(&self, payer: AccountId) -> Option<&Receipt> {
         self.get_receipts().iter().find(|receipt| receipt.payer() == payer)
     }
 
@@ -261,7 +260,7 @@ impl HistoryEntry {
         self.get_sent_header().into_iter().chain(received)
     }
 
-    pub(super) fn find_header(&self, payer: MemberId) -> Option<&Header> {
+    pub(super) fn find_header(&self, payer: AccountId) -> Option<&Header> {
         self.iter_headers().find(|header| header.payer == payer)
     }
 

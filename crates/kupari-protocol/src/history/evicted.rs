@@ -5,7 +5,7 @@
 use std::io;
 use std::ops::Range;
 
-use kupari_types::{Header, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
+use kupari_types::{AccountId, Header, MAX_LOCKED_HEADERS, SignedHeader};
 
 use super::{HistoryBody, HistoryStore};
 
@@ -17,8 +17,8 @@ fn create_serial_key(serial: u64) -> Vec<u8> {
     [SERIAL_PREFIX, &serial.to_be_bytes()].concat()
 }
 
-fn create_payer_key(prefix: &[u8], payer: MemberId, position: u64, serial: u64) -> Vec<u8> {
-    [prefix, &payer.0.to_be_bytes(), &position.to_be_bytes(), &serial.to_be_bytes()].concat()
+fn create_payer_key(prefix: &[u8], payer: AccountId, position: u64, serial: u64) -> Vec<u8> {
+    [prefix, &payer.to_key_bytes(), &position.to_be_bytes(), &serial.to_be_bytes()].concat()
 }
 
 pub(super) fn list_keys(serial: u64, header: &Header) -> Vec<Vec<u8>> {

@@ -4,7 +4,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Head, Header, MemberId, PaymentChunk, RemittanceProof};
+use kupari_types::{AccountId, Head, Header, PaymentChunk, RemittanceProof};
 
 use super::{HistoryBody, HistoryStore};
 
@@ -25,8 +25,8 @@ pub(super) fn create_forgotten_head_key(next_sequence: u64) -> Vec<u8> {
 }
 
 /// Returns the key of a [`HistoryBody::UncertifiedReceipt`].
-pub(super) fn create_uncertified_receipt_key(payer: MemberId, index: u64) -> Vec<u8> {
-    [&b"u"[..], &payer.0.to_be_bytes(), &index.to_be_bytes()].concat()
+pub(super) fn create_uncertified_receipt_key(payer: AccountId, index: u64) -> Vec<u8> {
+    [&b"u"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
 }
 
 /// Returns the member's first forgotten head that ends at or after `sequence`.
@@ -45,7 +45,7 @@ pub(crate) fn find_forgotten_head(
 /// Returns what the member has kept of the batch of `payer` at `index`.
 pub(crate) fn find_uncertified_receipt(
     history: &mut dyn HistoryStore,
-    payer: MemberId,
+    payer: AccountId,
     index: u64,
 ) -> io::Result<Option<UncertifiedReceipt>> {
     let key = create_uncertified_receipt_key(payer, index);

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::text::is_equivalent;
-use kupari_types::{Head, Header, MemberId, Receipt, SignedHeader};
+use kupari_types::{AccountId, Head, Header, Receipt, SignedHeader};
 
 use super::entry::{
     create_batch_key, create_cancelled_id_key, create_discard_key, create_id_key,
@@ -173,12 +173,12 @@ pub(crate) fn find_statement(
 
 fn find_batches(
     history: &mut dyn HistoryStore,
-    payer: MemberId,
+    payer: AccountId,
     from_sequence: u64,
     limit: usize,
 ) -> io::Result<Vec<HistoryPosition>> {
-    let first = create_batch_key(payer, from_sequence, MemberId(0));
-    let last = create_batch_key(payer, u64::MAX, MemberId(u16::MAX));
+    let first = create_batch_key(payer, from_sequence, AccountId(0));
+    let last = create_batch_key(payer, u64::MAX, AccountId::ISSUER);
     history.find_range(&first, &last, limit)
 }
 
@@ -186,7 +186,7 @@ fn find_batches(
 /// if the member holds a receipt from it.
 pub(crate) fn find_certified_header(
     history: &mut dyn HistoryStore,
-    payer: MemberId,
+    payer: AccountId,
     sequence: u64,
 ) -> io::Result<Option<Head>> {
     let Some(start) = find_batches(history, payer, sequence, 1)?.pop() else { return Ok(None) };
@@ -196,7 +196,7 @@ pub(crate) fn find_certified_header(
 /// Returns the first released lock of `payer` in the history that ends at or after `sequence`.
 pub(crate) fn find_released_lock(
     history: &mut dyn HistoryStore,
-    payer: MemberId,
+    payer: AccountId,
     sequence: u64,
 ) -> io::Result<Option<SignedHeader>> {
     let [first, last] = [sequence, u64::MAX].map(|bound| create_released_lock_key(payer, bound));
@@ -246,7 +246,7 @@ fn test_receipt(
 /// Returns the receipt of a payment that the member sent or received.
 pub(crate) fn find_receipt(
     history: &mut dyn HistoryStore,
-    payer: MemberId,
+    payer: AccountId,
     sequence: u64,
 ) -> io::Result<Option<Receipt>> {
     // A recovered batch has one entry per payee. Every other batch has one entry.
@@ -280,7 +280,7 @@ pub(crate) fn find_receipt(
 /// sequence number to continue from unless these are all.
 pub(crate) fn read_receipts(
     history: &mut dyn HistoryStore,
-    [payer, payee]: [MemberId; 2],
+    [payer, payee]: [AccountId; 2],
     from_sequence: u64,
 ) -> io::Result<(Vec<Receipt>, Option<u64>)> {
     let (mut receipts, mut byte_count, mut scan_count) = (Vec::new(), 0, 0);
@@ -336,12 +336,12 @@ mod tests {
     use crate::MAX_PEER_MESSAGE_BYTES;
     use crate::history::{MemoryHistory, SentBatch};
 
-    const PAIR: [MemberId; 2] = [MemberId(0), MemberId(1)];
+    const PAIR: [AccountId; 2] = [AccountId(0), AccountId(1)];
 
     /// Returns a history of highly compressed batches of `PAIR`, with these `payment_counts`.
     fn create_history(payment_counts: &[usize]) -> io::Result<MemoryHistory> {
         let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30), PAIR);
-        let (mut cut, mut history) = (Cut::new(&network.committee), MemoryHistory::default());
+        let (mut cut, mut history) = (Cut::new(&network.membership), MemoryHistory::default());
         let create_payment = |index: usize| {
             let remittance = Remittance::new(format!("{index:0200}"), "r".repeat(140));
             let options = SparseOptions::default();
@@ -365,7 +365,7 @@ mod tests {
         let mut history = create_history(&[100, 10_000, 100, 100])?;
         let (receipts, next_sequence) = read_receipts(&mut history, PAIR, 0)?;
         assert_eq!((receipts.len(), next_sequence), (1, Some(101)));
-        let (receipts, next_sequence) = read_receipts(&mut history, [PAIR[0], MemberId(2)], 0)?;
+        let (receipts, next_sequence) = read_receipts(&mut history, [PAIR[0], AccountId(2)], 0)?;
         assert_eq!((receipts.len(), next_sequence), (0, Some(10_101)));
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::{create_decode_error, read_varint, write_varint};
 
 use super::{HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
@@ -29,7 +29,7 @@ pub enum Direction {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Summand {
     pub direction: Direction,
-    pub counterparty: MemberId,
+    pub counterparty: AccountId,
     pub amount: u64,
 }
 

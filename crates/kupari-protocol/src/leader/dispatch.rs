@@ -8,7 +8,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::Leader;
@@ -28,7 +28,7 @@ use crate::step::peers::PAIRING_COST_US;
 const EXPECTED_AGGREGATOR_DISCOUNT: u64 = 16;
 
 impl Leader {
-    pub fn handle_peer_link(&mut self, peer: MemberId, is_connected: bool) {
+    pub fn handle_peer_link(&mut self, peer: AccountId, is_connected: bool) {
         self.step.peers.set_connected(peer, is_connected);
         self.catch_up.cut_sync.requests.handle_link_change(self.step.now_ms(), peer);
         if is_connected {
@@ -45,7 +45,7 @@ impl Leader {
         }
     }
 
-    pub fn handle_peer_message(&mut self, from: MemberId, message: PeerMessage) {
+    pub fn handle_peer_message(&mut self, from: AccountId, message: PeerMessage) {
         if !self.step.peers.is_banned(from, self.step.now_ms())
             && let Err(InvalidData(reason)) = self.dispatch_within_bound(from, message)
         {
@@ -55,11 +55,11 @@ impl Leader {
 
     fn dispatch_within_bound(
         &mut self,
-        from: MemberId,
+        from: AccountId,
         message: PeerMessage,
     ) -> Result<(), InvalidData> {
         let (now_ms, step) = (self.step.now_ms(), &mut self.step);
-        let bound = message.as_limits().get_bound(step.committee.member_count());
+        let bound = message.as_limits().get_bound(step.membership.registry.account_count());
         if get_encoded_size(&message) > bound.max_bytes {
             return Err(InvalidData("message is too large for its type"));
         }
@@ -88,7 +88,7 @@ impl Leader {
 
     fn dispatch_message(
         &mut self,
-        from: MemberId,
+        from: AccountId,
         message: PeerMessage,
     ) -> Result<(), InvalidData> {
         let step = &mut self.step;
@@ -179,7 +179,7 @@ impl Leader {
         }
     }
 
-    fn handle_certificate(&mut self, aggregator: MemberId, outcome: CertificateOutcome) {
+    fn handle_certificate(&mut self, aggregator: AccountId, outcome: CertificateOutcome) {
         let CertificateOutcome { certified, has_honest_payer, sets_pace } = outcome;
         let CertifiedBundle { bundle, certificate, change, .. } = certified;
         self.handle_cut_change(change);

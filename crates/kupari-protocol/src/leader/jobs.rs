@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{FairShare, MemberId, ShareLimits, Usage};
+use kupari_types::{AccountId, FairShare, ShareLimits, Usage};
 
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::update::PendingUpdate;
@@ -42,10 +42,10 @@ const MAX_RUNNING_CHECKS: usize = 4;
 /// At a busy aggregator, an answer costs the spare allowance this multiple of its size.
 const BUSY_COST_FACTOR: u64 = 8;
 
-type Slot = (MemberId, u8, Option<Direction>);
+type Slot = (AccountId, u8, Option<Direction>);
 
 impl Job {
-    fn get_slot(&self, peer: MemberId) -> Slot {
+    fn get_slot(&self, peer: AccountId) -> Slot {
         match self {
             Self::CatchUp(CatchUpJob::AnswerCutRequest(_)) => (peer, 0, None),
             Self::CatchUp(CatchUpJob::ApplyUpdate(_)) => (peer, 1, None),
@@ -152,7 +152,7 @@ impl JobQueue {
         self.busy_until_ms = until_ms;
     }
 
-    pub fn push(&mut self, peer: MemberId, job: Job) {
+    pub fn push(&mut self, peer: AccountId, job: Job) {
         let new = QueuedJob { slot: job.get_slot(peer), byte_count: job.get_byte_count(), job };
         if !matches!(new.job, Job::CatchUp(CatchUpJob::ContinueUpdate(_))) {
             self.queued_bytes.add_units(self.now_ms, peer, new.byte_count as i64);
@@ -187,14 +187,14 @@ impl JobQueue {
     }
 
     /// Removes the first job that may run.
-    fn pop_job(&mut self, now_ms: u64) -> Option<(MemberId, Job)> {
+    fn pop_job(&mut self, now_ms: u64) -> Option<(AccountId, Job)> {
         self.now_ms = now_ms;
         let index = self.jobs.iter().position(|queued| self.get_ready_ms(queued) <= now_ms)?;
         self.jobs.remove(index).map(|queued| (queued.slot.0, queued.job))
     }
 
     /// Charges `peer` for an answer of `byte_count` to the request that was just removed.
-    fn charge_answer(&mut self, now_ms: u64, peer: MemberId, byte_count: usize) {
+    fn charge_answer(&mut self, now_ms: u64, peer: AccountId, byte_count: usize) {
         let is_spare_scarce =
             now_ms < self.busy_until_ms && self.answer_bytes.is_in_debt(now_ms, peer);
         let factor = if is_spare_scarce { BUSY_COST_FACTOR } else { 1 };
@@ -233,9 +233,9 @@ mod tests {
     #[test]
     fn flooders_cost_a_fixed_rate_and_do_not_delay_a_peer_that_asks_for_little() {
         const ANSWER_BYTES: usize = 1 << 20;
-        let (mut queue, honest_peer, mut flood_bytes) = (JobQueue::new(300), MemberId(299), 0);
+        let (mut queue, honest_peer, mut flood_bytes) = (JobQueue::new(300), AccountId(299), 0);
         for now_ms in (0..120_000).step_by(250) {
-            (0..99).for_each(|peer| queue.push(MemberId(peer), create_request()));
+            (0..99).for_each(|peer| queue.push(AccountId(peer), create_request()));
             queue.push(honest_peer, create_request());
             let mut is_answered = false;
             while let Some((peer, _)) = queue.pop_job(now_ms) {
@@ -260,8 +260,8 @@ mod tests {
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let page = ReceiptPage { query, receipts: Vec::new(), next_sequence: 0, gap: None };
         queue.running_check_count = MAX_RUNNING_CHECKS;
-        queue.push(MemberId(1), Job::Feed(FeedJob::CheckReceiptPage(page)));
-        queue.push(MemberId(2), create_request());
+        queue.push(AccountId(1), Job::Feed(FeedJob::CheckReceiptPage(page)));
+        queue.push(AccountId(2), create_request());
         assert!(matches!(queue.pop_job(0), Some((_, Job::Feed(FeedJob::AnswerReceiptQuery(_))))));
         assert!(queue.pop_job(0).is_none() && queue.get_deadline_ms() == u64::MAX);
         queue.running_check_count -= 1;
@@ -270,7 +270,7 @@ mod tests {
 
     #[test]
     fn busy_aggregator_has_less_to_spare() {
-        let (mut queue, peer) = (JobQueue::new(300), MemberId(1));
+        let (mut queue, peer) = (JobQueue::new(300), AccountId(1));
         queue.set_busy_until(1_000);
         let mut count_answers = |now_ms| {
             let answer_request = || {
@@ -287,7 +287,7 @@ mod tests {
     #[test]
     fn largest_reports_are_dropped_when_the_queue_is_full() {
         let mut queue = JobQueue::new(300);
-        for (peer, head_count) in (0..).map(MemberId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
+        for (peer, head_count) in (0..).map(AccountId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
             let later_heads = vec![(peer, 0); head_count];
             let report = LockReport { nonce: 0, later_heads, lock: None, failed_ids: None };
             queue.push(peer, Job::CatchUp(CatchUpJob::ApplyLockReport(report)));

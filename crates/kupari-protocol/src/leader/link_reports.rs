@@ -1,6 +1,6 @@
 //! Exchanges [`LinkReport`](crate::message::LinkReport)s with the other members.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use rand::RngExt;
 
 use super::Leader;
@@ -9,7 +9,7 @@ use crate::message::AggregationMessage;
 
 impl Leader {
     /// Takes the transport's measurements, and publishes this member's report if it is due.
-    pub fn handle_round_trips(&mut self, round_trips_ms: &[(MemberId, u32)]) {
+    pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
         let step = &mut self.step;
         self.aggregation.ranking.topology.expire_base_round_trips(step.now.monotonic_ms);
         for &(peer, round_trip_ms) in round_trips_ms {
@@ -47,7 +47,7 @@ impl Leader {
     }
 
     /// Gives a newly connected `peer` the report that it has missed.
-    pub(super) fn resend_link_report(&mut self, peer: MemberId) {
+    pub(super) fn resend_link_report(&mut self, peer: AccountId) {
         if let Some(report) =
             self.aggregation.ranking.topology.get_report(self.step.member).cloned()
         {

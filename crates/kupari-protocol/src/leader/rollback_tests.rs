@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, MemberId, Remittance};
+use kupari_types::{AccountId, Batch, Cut, Remittance};
 
 use crate::api::{Failure, HoldReason, MissingRange, PaymentRequest};
 use crate::catch_up::recovery::LockRecovery;
@@ -31,7 +31,7 @@ fn create_step(network: &TestNetwork) -> Step {
 pub(crate) fn accept_payment(step: &mut Step, id: &str) {
     let remittance = Remittance::new(id.to_owned(), String::new());
     let request =
-        PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
+        PaymentRequest { remittance, payee: AccountId(1), amount: 1, options: <_>::default() };
     step.record(PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {
         request,
         accepted_at_ms: 0,
@@ -45,10 +45,10 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
         let (mut step, mut builder) = (create_step(&network), BatchBuilder::default());
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
-            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
         assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
         let pending = step.state().outbox().pending().unwrap();
-        let signed = pending.header.clone().sign(&network.committee, network.keys[0].as_ref());
+        let signed = pending.header.clone().sign(&network.membership, network.keys[0].as_ref());
         if is_locked {
             let batch = Arc::new(Batch::new(signed, builder.take_parts(pending).0));
             step.record(ChainRecord::create_lock([batch]));
@@ -59,7 +59,7 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
         let nonce = rand::RngExt::random(&mut Step::from_test_network(&network).rng);
         step.rng = Step::from_test_network(&network).rng;
         let mut recovery = LockRecovery::new(&mut step);
-        for peer in (1..4).map(MemberId) {
+        for peer in (1..4).map(AccountId) {
             let report =
                 LockReport { nonce, later_heads: Vec::new(), lock: None, failed_ids: None };
             assert!(recovery.handle_report(&mut step, chain, failure_backup, peer, report).is_ok());
@@ -89,7 +89,7 @@ fn decided_failure_is_never_batched_and_is_recorded_after_its_commit_and_any_rec
 fn restored_payment_fails_as_a_possible_duplicate_while_ids_are_forgotten() {
     let mut step = create_step(&TestNetwork::new(4, 100));
     let range =
-        MissingRange { counterparty: MemberId(2), first_sequence: 1, last_sequence: 1, amount: 1 };
+        MissingRange { counterparty: AccountId(2), first_sequence: 1, last_sequence: 1, amount: 1 };
     for (record, expected) in [
         (Record::from(ChainRecord::ReportRollback), Failure::Expired),
         (FeedRecord::ReportMissing(Direction::Outgoing, range).into(), Failure::PossibleDuplicate),
@@ -135,9 +135,9 @@ fn confirmed_payment_with_a_recovered_failure_fails_without_a_batch() {
 /// Returns a step that has forgotten a payment of `amount` to member 1, which has not answered.
 fn create_context_with_silent_payee(amount: u64) -> Step {
     let network = TestNetwork::new(4, 100);
-    let (mut step, mut cut) = (create_step(&network), Cut::new(&network.committee));
-    network.pay(&mut cut, MemberId(0), &[(MemberId(1), amount)]);
-    let entries = Vec::from_iter(cut.get_entry(MemberId(0)));
+    let (mut step, mut cut) = (create_step(&network), Cut::new(&network.membership));
+    network.pay(&mut cut, AccountId(0), &[(AccountId(1), amount)]);
+    let entries = Vec::from_iter(cut.get_entry(AccountId(0)));
     step.record(ChainRecord::Advance { entries, batches: Vec::new() });
     step
 }
@@ -150,7 +150,7 @@ fn possible_retry_to_a_silent_payee_fails_as_a_possible_duplicate_after_the_reco
         let committed = step.state().clone();
         finish_failures(&mut step, &committed);
         assert_eq!(step.state().outbox().contains("id"), expected);
-        step.record(PaymentsRecord::ReconcilePayee(MemberId(1)));
+        step.record(PaymentsRecord::ReconcilePayee(AccountId(1)));
     }
     let expected = step.working.failure_key.compute_failed_id("id", Failure::PossibleDuplicate);
     assert_eq!(step.state().get_failure_log(step.member).ids, [expected]);
@@ -171,7 +171,7 @@ fn recovered_cancellation_of_an_id_that_may_be_paid_fails_as_a_possible_duplicat
         let (mut copy, capacity) = (FailureLog::default(), step.state().get_failure_capacity());
         entries.iter().for_each(|&entry| copy.push(entry, capacity));
         step.record(PaymentsRecord::RecoverFailedIds(copy));
-        step.record(PaymentsRecord::ReconcilePayee(MemberId(1)));
+        step.record(PaymentsRecord::ReconcilePayee(AccountId(1)));
         let failure = step.working.failure_key.find_failure(step.state(), "id");
         assert_eq!(failure, Some(Failure::Cancelled));
         decide_failure(&mut step, 0, Failure::Cancelled);

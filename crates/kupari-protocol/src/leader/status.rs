@@ -26,7 +26,7 @@ pub(super) fn get_member_status(
     waiting_on: Option<String>,
     settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
-    let (state, members) = (step.state(), || step.committee.members());
+    let (state, members) = (step.state(), || step.membership.registry.accounts());
     let next_sequence = state.cut().get_next_sequence(step.member);
     let unanswered = members().map(|payee| MissingRange {
         counterparty: payee,
@@ -98,24 +98,26 @@ pub(super) fn find_payment_blocker(
     } else if account.status != AccountStatus::Active {
         "nothing: the account is closing or closed, and makes no further payment".to_owned()
     } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(step)) {
-        let (reported, needed) = (seal.reporters.len(), step.committee.quorum_size());
-        let missing = step.committee.members().filter(|&it| !seal.reporters.contains(it));
+        let (reported, needed) = (seal.reporters.len(), step.membership.committee.quorum_size());
+        let missing =
+            step.membership.registry.accounts().filter(|&it| !seal.reporters.contains(it));
         let cause = if reported < needed {
             format!("{reported} members have reported, and {needed} are needed")
         } else {
-            let names = join_names(&step.committee, &Vec::from_iter(missing));
+            let names = join_names(&step.membership, &Vec::from_iter(missing));
             format!("after a restore of the ledger it can need every report, and lacks: {names}")
         };
         format!("the ledger's seal of its chain: {cause}")
     } else if !step.has_quorum_connected() {
-        let (connected, needed) = (step.peers.connected_count(), step.committee.quorum_size());
+        let (connected, needed) =
+            (step.peers.connected_count(), step.membership.committee.quorum_size());
         format!("a quorum: {connected} members are connected, and {needed} are needed")
     } else if let Some(blocker) = chain.get_endorsement_blocker(step) {
         blocker.to_owned()
     } else if (needs_skip || payer.is_stalled())
         && let Some(abstainers) = find_blocking_abstainers(step, chain)
     {
-        let names = join_names(&step.committee, &abstainers);
+        let names = join_names(&step.membership, &abstainers);
         format!("a quorum without the members that abstain on this one after a rollback: {names}")
     } else if needs_skip {
         let abstains = state.iter_abstained_payers().any(|payer| payer == step.member);

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::WitnessRequest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{Committee, Digest, Domain, MemberId, SignedHeader};
+use kupari_types::{AccountId, Digest, Domain, Membership, SignedHeader};
 
 /// A message between any two connected nodes of different members, whether or not they lead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,11 +35,11 @@ pub enum WitnessMessage {
     /// Asks for all of the recipient's registers.
     Fetch { boot_id: u64 },
     /// The answer to that.
-    Registers { boot_id: u64, registers: Vec<(MemberId, Register)> },
+    Registers { boot_id: u64, registers: Vec<(AccountId, Register)> },
     /// Asks the recipient to merge the `register` of `member`, which includes `request`.
-    Store { boot_id: u64, member: MemberId, request: WitnessRequest, register: Register },
+    Store { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
     /// The result of that, once it is durable.
-    Stored { boot_id: u64, member: MemberId, request: WitnessRequest, register: Register },
+    Stored { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
 }
 
 /// A request with its member's signature, so that no witness can invent one.
@@ -53,13 +53,13 @@ pub struct SignedRequest {
 
 impl SignedRequest {
     /// Returns what a member signs to make `request`.
-    pub fn get_signed_message(committee: &Committee, request: &WitnessRequest) -> Digest {
-        Digest::compute(Domain::WitnessRequest, &(committee.network_id(), request))
+    pub fn get_signed_message(membership: &Membership, request: &WitnessRequest) -> Digest {
+        Digest::compute(Domain::WitnessRequest, &(membership.config.network_id(), request))
     }
 
-    pub(crate) fn verify(&self, committee: &Committee, member: MemberId) -> bool {
-        let message = Self::get_signed_message(committee, &self.request);
-        committee.verifier().verify_signatures(&[(member, message, self.signature)])
+    pub(crate) fn verify(&self, membership: &Membership, member: AccountId) -> bool {
+        let message = Self::get_signed_message(membership, &self.request);
+        membership.registry.verifier().verify_signatures(&[(member, message, self.signature)])
     }
 
     pub(crate) fn get_record(&self) -> Option<WriterRecord> {

@@ -69,7 +69,8 @@ impl FeedCorrector {
 
     /// Compares `sums` with the `committed` state, whose history ends at `position`.
     fn list_corrections(&self, step: &Step, committed: &MemberState) -> Vec<FeedCorrection> {
-        let payees = step.committee.members().chain([step.committee.ledger_payee()]);
+        let payees =
+            step.membership.registry.accounts().chain([step.membership.config.ledger_payee()]);
         let outgoing_totals = payees.map(|payee| {
             (FeedSum::Outgoing(payee), committed.get_coverage(Outgoing, payee).total.into())
         });
@@ -104,7 +105,7 @@ fn find_summand(event: &EventBody) -> Option<(FeedSum, i128)> {
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::MemberId;
+    use kupari_types::AccountId;
     use kupari_types::ledger::{BlockId, LedgerView};
     use kupari_types::testing::TestNetwork;
 
@@ -118,7 +119,7 @@ mod tests {
     #[test]
     fn only_amounts_without_an_event_are_corrected() {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
-        let (payee, deposit_count) = (MemberId(1), 2 * PAGE_EVENT_LIMIT);
+        let (payee, deposit_count) = (AccountId(1), 2 * PAGE_EVENT_LIMIT);
         let create_range = |amount| MissingRange {
             counterparty: payee,
             first_sequence: 1,
@@ -127,7 +128,7 @@ mod tests {
         };
         step.record(FeedRecord::ReportMissing(Outgoing, create_range(500)));
         step.record(FeedRecord::ReportRange(Outgoing, create_range(7)));
-        let mut view = LedgerView { height: 9, ..LedgerView::from_genesis(&step.committee) };
+        let mut view = LedgerView { height: 9, ..LedgerView::from_genesis(&step.membership) };
         view.lineage.start_run(BlockId { run_id: 1, height: 5 });
         view.accounts[0].deposited += 700 + deposit_count as u128 - 1;
         step.record(ChainRecord::ObserveView(view.into()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::v1;
-use kupari_types::{MemberId, SignedHeader};
+use kupari_types::{AccountId, SignedHeader};
 
 use crate::formats::define_tagged_enum;
 use crate::state::{MemberState, QueueIndex};
@@ -14,11 +14,11 @@ define_tagged_enum! {
         /// In released logs: the member may have endorsed this header instead of its lock.
         Contest(Box<SignedHeader>) = 6,
         /// In released logs: drops the overtaken locks on these payers, which every peer has been shown.
-        FinishAudit(Vec<MemberId>) = 13,
+        FinishAudit(Vec<AccountId>) = 13,
         /// `ObserveView` in released logs.
         ObserveLedger(Arc<v1::LedgerView>) = 15,
         /// What earlier versions wrote instead of `ReconcilePayee`.
-        Reconcile(MemberId) = 18,
+        Reconcile(AccountId) = 18,
         /// What earlier versions wrote when a client submitted unconfirmed payments again.
         Confirm(Vec<QueueIndex>) = 21,
         /// From here on, the payments that a seal omits stay pending.

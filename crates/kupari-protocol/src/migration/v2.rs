@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use kupari_types::ledger::{FraudProof, v1};
-use kupari_types::{Batch, Committee, Cut, MemberId, SignedHeader};
+use kupari_types::{AccountId, Batch, Cut, Membership, SignedHeader};
 
 use crate::api::{BalanceAlert, MissingRange};
 use crate::safety::{Abstention, LockedChain};
@@ -13,7 +13,7 @@ use crate::state::{Coverage, MemberState, Outbox, Recovery};
 
 #[derive(BorshDeserialize)]
 pub(crate) struct State {
-    member: MemberId,
+    member: AccountId,
     time_ms: u64,
     cut: Cut,
     locks: Vec<LockSlot>,
@@ -47,8 +47,8 @@ impl LockSlot {
 }
 
 impl State {
-    pub fn migrate(self, committee: &Committee) -> MemberState {
-        let mut state = MemberState::new(committee, self.member);
+    pub fn migrate(self, membership: &Membership) -> MemberState {
+        let mut state = MemberState::new(membership, self.member);
         state.time_ms = self.time_ms;
         state.chain.cut = self.cut;
         state.chain.locks = self.locks.into_iter().map(LockSlot::migrate).collect();

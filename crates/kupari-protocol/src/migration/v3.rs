@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
+use kupari_types::{AccountId, Cut, Membership, RemittanceProof};
 
 use crate::api::{BalanceAlert, MissingRange};
 use crate::message::{Direction, ReceiptGap};
@@ -14,20 +14,20 @@ use crate::state::{Coverage, MemberState, Outbox, QueueIndex, Recovery, Statemen
 
 #[derive(BorshDeserialize)]
 pub(crate) struct State {
-    member: MemberId,
+    member: AccountId,
     time_ms: u64,
     cut: Cut,
     locks: Vec<LockedChain>,
-    stored_remittances: BTreeMap<MemberId, RemittanceProof>,
+    stored_remittances: BTreeMap<AccountId, RemittanceProof>,
     abstention: Option<Abstention>,
     outbox: Outbox,
     incoming: Vec<Coverage>,
     outgoing: Vec<Coverage>,
     unrecovered: Vec<MissingRange>,
-    gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    gaps: BTreeMap<(Direction, AccountId), ReceiptGap>,
     import_count: u64,
     confirmed: BTreeSet<QueueIndex>,
-    reconciled_payees: BTreeSet<MemberId>,
+    reconciled_payees: BTreeSet<AccountId>,
     ledger: Arc<LedgerView>,
     statements: Statements,
     evidence: Vec<FraudProof>,
@@ -38,8 +38,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn migrate(self, committee: &Committee) -> MemberState {
-        let mut state = MemberState::new(committee, self.member);
+    pub fn migrate(self, membership: &Membership) -> MemberState {
+        let mut state = MemberState::new(membership, self.member);
         state.time_ms = self.time_ms;
         state.chain.cut = self.cut;
         state.chain.locks = self.locks;

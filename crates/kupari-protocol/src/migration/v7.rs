@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use kupari_types::crypto::Signature;
-use kupari_types::{Committee, CutEntry, MemberId};
+use kupari_types::{AccountId, CutEntry, Membership};
 
 use super::v3;
 use crate::api::Failure;
@@ -30,13 +30,13 @@ struct Version4Fields {
 
 #[derive(BorshDeserialize, Default)]
 struct Version5Fields {
-    reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    reconciliation_indexes: BTreeMap<AccountId, QueueIndex>,
     view_signature: Option<Signature>,
     repeatable_totals: Vec<u64>,
-    sorted_layout_limits: BTreeMap<MemberId, u64>,
+    sorted_layout_limits: BTreeMap<AccountId, u64>,
     backed_up_failure_count: u64,
-    accepted_heads: BTreeMap<MemberId, CutEntry>,
-    _unreported_outgoing: BTreeMap<MemberId, u64>,
+    accepted_heads: BTreeMap<AccountId, CutEntry>,
+    _unreported_outgoing: BTreeMap<AccountId, u64>,
 }
 
 #[derive(BorshDeserialize, Default)]
@@ -64,11 +64,11 @@ fn read_fields<T: BorshDeserialize + Default>(
 
 /// Consumes a state of `version`, which is 4 to 7.
 pub(super) fn read_state(
-    committee: &Committee,
+    membership: &Membership,
     version: u32,
     bytes: &mut &[u8],
 ) -> io::Result<MemberState> {
-    let mut state = v3::State::deserialize(bytes)?.migrate(committee);
+    let mut state = v3::State::deserialize(bytes)?.migrate(membership);
 
     let fields = Version4Fields::deserialize(bytes)?;
     state.feed.imported_receipts = fields.imported_receipts;
@@ -127,12 +127,12 @@ mod tests {
 
     #[test]
     fn snapshots_of_versions_4_to_8_are_decoded_and_have_the_claims_from_version_7() {
-        let (committee, member) = (TestNetwork::new(4, 0).committee, MemberId(2));
+        let (membership, member) = (TestNetwork::new(4, 0).membership, AccountId(2));
         let decode_state = |bytes: Vec<u8>| {
             let snapshot = Snapshot { position: Position::default(), state: bytes.into() };
-            MemberState::from_snapshot(&committee, member, Some(&snapshot)).unwrap().1
+            MemberState::from_snapshot(&membership, member, Some(&snapshot)).unwrap().1
         };
-        let mut state = MemberState::new(&committee, member);
+        let mut state = MemberState::new(&membership, member);
         state.payments.decided_failures.insert(3, Failure::Expired);
         let (history_end, version_4_fields) =
             (HistoryPosition::default(), encode_version_4(&state));

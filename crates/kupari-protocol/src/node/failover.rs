@@ -2,7 +2,7 @@
 
 use kupari_replication::Status;
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{MemberId, SignedHeader};
+use kupari_types::{AccountId, SignedHeader};
 
 use super::{Node, Result};
 use crate::failover::SessionTag;
@@ -25,7 +25,7 @@ impl<H: HistoryStore> Node<H> {
         self.witness.load_table(table);
     }
 
-    pub(super) fn handle_peer_link(&mut self, member: MemberId, is_connected: bool) {
+    pub(super) fn handle_peer_link(&mut self, member: AccountId, is_connected: bool) {
         if is_connected {
             self.uplink.add_connected(member);
             let record = self.replica.get_writer_record();
@@ -40,7 +40,7 @@ impl<H: HistoryStore> Node<H> {
 
     pub(super) fn handle_failover_message(
         &mut self,
-        from: MemberId,
+        from: AccountId,
         message: FailoverMessage,
     ) -> Result {
         match message {
@@ -85,7 +85,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     /// Tells the replica if its log lacks the header that `witness` has of this member.
-    fn check_own_header(&mut self, witness: MemberId, signed: &SignedHeader) -> Result {
+    fn check_own_header(&mut self, witness: AccountId, signed: &SignedHeader) -> Result {
         let index = signed.header.index;
         if !self.committed.lacks_own_header(index)
             || !self.witness_caller.check_new_header(witness, signed)
@@ -129,7 +129,8 @@ impl<H: HistoryStore> Node<H> {
         if self.options.replicas.len() > 1 && (self.is_standby || self.leader.is_some()) {
             let pending = self.committed.outbox().pending().filter(|_| self.leader.is_some());
             self.uplink.set_pending_index(pending.map(|batch| batch.header.index));
-            has_uplink = self.uplink.advance(now_ms, &self.committee, node, &mut self.rng, effects);
+            has_uplink =
+                self.uplink.advance(now_ms, &self.membership, node, &mut self.rng, effects);
         } else {
             self.uplink.stop();
         }
@@ -139,7 +140,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     fn is_ledger_stalled(&self) -> bool {
-        let block_interval_ms = self.committee.genesis().parameters.block_interval_ms;
+        let block_interval_ms = self.membership.config.genesis().parameters.block_interval_ms;
         self.get_block_age_ms() / block_interval_ms >= LEDGER_STALL_BLOCK_COUNT
             || matches!(self.find_settlement_stall(), Some(SettlementStall::FetchFailed(_)))
     }
@@ -148,7 +149,7 @@ impl<H: HistoryStore> Node<H> {
     pub(super) fn get_replication_status(&self) -> Status {
         let mut status = self.replica.get_status();
         let (connected, needed) =
-            (self.uplink.count_reached_members(), self.committee.quorum_size());
+            (self.uplink.count_reached_members(), self.membership.committee.quorum_size());
         if status.lacks_witnesses && connected < needed {
             status.waiting_on = Some(format!(
                 "a quorum: {connected} members are connected, and {needed} are needed"

@@ -1,6 +1,6 @@
 //! Asks the ledger for its height, so that the node knows the age of its view whenever it leads.
 
-use kupari_types::Committee;
+use kupari_types::Membership;
 use kupari_types::ledger::HeightAnswer;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -48,12 +48,12 @@ impl HeightPoller {
         })
     }
 
-    pub fn handle_answer(&mut self, committee: &Committee, answer: &HeightAnswer) {
+    pub fn handle_answer(&mut self, membership: &Membership, answer: &HeightAnswer) {
         let is_answered =
             |query: &mut Query| query.nonce == answer.nonce && query.min_height <= answer.height;
         let Some(Query { start_ms, .. }) = self.query.take_if(is_answered) else { return };
-        self.bound = Some(HeightBound::from_answer(committee, answer.height, start_ms));
-        let parameters = committee.genesis().parameters;
+        self.bound = Some(HeightBound::from_answer(membership, answer.height, start_ms));
+        let parameters = membership.config.genesis().parameters;
         let block_count = (parameters.closing_window_blocks / QUERIES_PER_CLOSING_WINDOW).max(1);
         self.deadline_ms =
             start_ms.saturating_add(block_count.saturating_mul(parameters.block_interval_ms));

@@ -86,7 +86,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
-        self.height_poller.handle_answer(&self.committee, answer);
+        self.height_poller.handle_answer(&self.membership, answer);
         if let Some(leader) = &mut self.leader {
             leader.set_height_bound(self.height_poller.bound);
             leader.handle_ledger_height(answer);
@@ -94,7 +94,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn handle_stored_height(&mut self, height: u64, age_ms: u64) {
-        let bound = HeightBound::from_answer(&self.committee, height, self.now.monotonic_ms);
+        let bound = HeightBound::from_answer(&self.membership, height, self.now.monotonic_ms);
         let bound = Some(*self.height_poller.bound.get_or_insert(bound.add_age(age_ms)));
         self.leader.iter_mut().for_each(|leader| leader.set_height_bound(bound));
     }
@@ -109,7 +109,7 @@ impl<H: HistoryStore> Node<H> {
             LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
             LedgerLinkEvent::CutRequired => {
                 let checkpoints =
-                    create_whole_checkpoints(&self.committee, self.get_watched_state());
+                    create_whole_checkpoints(&self.membership, self.get_watched_state());
                 self.effects.extend(checkpoints.into_iter().map(Effect::SubmitTransaction));
             }
         }
@@ -118,7 +118,7 @@ impl<H: HistoryStore> Node<H> {
     /// The last two reasons rest on results instead of errors, so no cause goes unreported.
     pub(super) fn find_settlement_stall(&self) -> Option<SettlementStall> {
         let (health, view) = (&self.ledger_health, self.get_latest_ledger_view());
-        let block_interval_ms = self.committee.genesis().parameters.block_interval_ms;
+        let block_interval_ms = self.membership.config.genesis().parameters.block_interval_ms;
         let max_block_count = STALL_BLOCK_COUNT.max(MIN_STALL_MS / block_interval_ms);
         let block_age_ms = self.now.monotonic_ms.saturating_sub(health.block_arrival_ms);
         if view.is_halted {

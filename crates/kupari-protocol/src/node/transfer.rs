@@ -228,7 +228,7 @@ impl<H: HistoryStore> Node<H> {
         if let Some(install) = install.filter(|install| self.replica.can_install(install)) {
             let snapshot = Some(&install.snapshot);
             (self.history_end, self.committed) =
-                MemberState::from_snapshot(&self.committee, self.options.member, snapshot)?;
+                MemberState::from_snapshot(&self.membership, self.options.member, snapshot)?;
             self.applied_index = install.snapshot.position.index;
             self.replica.install(self.now, install);
         }
@@ -253,7 +253,7 @@ impl<H: HistoryStore> Node<H> {
         );
         self.replica.reset();
         (self.history_end, self.committed) =
-            MemberState::from_snapshot(&self.committee, self.options.member, None)?;
+            MemberState::from_snapshot(&self.membership, self.options.member, None)?;
         self.applied_index = 0;
         self.drain_replica();
         self.reset_write_count = Some(self.write_count);

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
+use kupari_types::{AccountId, Header, MAX_BATCH_REMITTANCE_BYTES, PaymentList, RemittanceSet};
 use rand::RngExt;
 
 use self::funds_check::FundsCheck;
@@ -303,7 +303,7 @@ impl BatchBuilder {
         let reserved_since_ms = reservations.map(|entry| entry.ready_ms).min().unwrap_or(u64::MAX);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut uncertain_count = 0;
-        let mut totals = BTreeMap::<MemberId, u64>::new();
+        let mut totals = BTreeMap::<AccountId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
         let mut pass_over = |candidate: Candidate, amount: u64| {
             self.smallest_unfunded = Some(self.smallest_unfunded.unwrap_or(amount).min(amount));

@@ -23,7 +23,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use kupari_types::{Committee, Digest, MemberId};
+use kupari_types::{AccountId, Digest, Membership};
 
 pub(crate) use self::backup_replica::{find_copy_for_recovery, store_suffix};
 pub(crate) use self::key::FailureKey;
@@ -67,14 +67,14 @@ pub(crate) struct FailureBackup {
     scanned_end: FailurePosition,
     next_scan_ms: u64,
     /// The owners that wait for this member's commit, each with the copy to return.
-    pending_acks: BTreeMap<MemberId, Option<FailureLog>>,
+    pending_acks: BTreeMap<AccountId, Option<FailureLog>>,
 }
 
 impl FailureBackup {
     /// An earlier leader may have left any entry of the member's `log` unsent.
-    pub fn new(committee: &Committee, log: &FailureLog) -> Self {
+    pub fn new(membership: &Membership, log: &FailureLog) -> Self {
         let mut failure_backup = Self {
-            progress: vec![Progress::default(); committee.member_count()],
+            progress: vec![Progress::default(); membership.registry.account_count()],
             required_count: log.end.count,
             replicated_count: 0,
             union_count: 0,
@@ -83,12 +83,12 @@ impl FailureBackup {
             next_scan_ms: 0,
             pending_acks: BTreeMap::new(),
         };
-        failure_backup.update_replicated_count(committee);
+        failure_backup.update_replicated_count(membership);
         failure_backup
     }
 
     /// `peer` may have lost its copy while the link was down.
-    pub fn handle_connected(&mut self, peer: MemberId) {
+    pub fn handle_connected(&mut self, peer: AccountId) {
         (self.progress[peer.index()], self.next_scan_ms) = (Progress::default(), 0);
     }
 
@@ -102,16 +102,16 @@ impl FailureBackup {
         self.replicated_count >= count.max(self.union_count)
     }
 
-    fn update_replicated_count(&mut self, committee: &Committee) {
+    fn update_replicated_count(&mut self, membership: &Membership) {
         let mut counts = Vec::from_iter(self.progress.iter().map(|progress| progress.stored_count));
         counts.sort_unstable();
-        let quorum_counts = counts.into_iter().rev().take(committee.quorum_size() - 1);
+        let quorum_counts = counts.into_iter().rev().take(membership.committee.quorum_size() - 1);
         self.replicated_count = quorum_counts.min().unwrap_or(u64::MAX);
     }
 }
 
-fn is_successor(committee: &Committee, backup_replica: MemberId, owner: MemberId) -> bool {
-    let member_count = committee.member_count();
+fn is_successor(membership: &Membership, backup_replica: AccountId, owner: AccountId) -> bool {
+    let member_count = membership.registry.account_count();
     let distance = (backup_replica.index() + member_count - owner.index()) % member_count;
     (1..=SUCCESSOR_COUNT).contains(&distance)
 }
@@ -135,13 +135,13 @@ pub(crate) fn advance(
     // After a rollback, a successor that the recovery did not hear may have the only copy.
     let may_have_failures = log.end.count > 0 || committed.may_repeat_events();
     let mut next_scan_ms = u64::MAX;
-    for peer in (0..).map(MemberId).take(step.committee.member_count()) {
+    for peer in (0..).map(AccountId).take(step.membership.registry.account_count()) {
         let mut progress = failure_backup.progress[peer.index()];
         let is_urgent = progress.stored_count < required_count.min(log.end.count);
         let is_due = is_urgent
             || may_have_failures
                 && progress.end != Some(log.end)
-                && is_successor(&step.committee, peer, step.member);
+                && is_successor(&step.membership, peer, step.member);
         if !is_due || peer == step.member || !step.peers.is_connected(peer) {
             continue;
         }
@@ -178,7 +178,7 @@ fn create_suffix(
 pub(crate) fn handle_ack(
     step: &mut Step,
     failure_backup: &mut FailureBackup,
-    backup_replica: MemberId,
+    backup_replica: AccountId,
     end: FailurePosition,
     copy: Option<FailureLog>,
 ) -> Result<(), InvalidData> {
@@ -193,7 +193,7 @@ pub(crate) fn handle_ack(
     if progress.end.replace(end).is_none() || progress.stored_count >= sent_count.max(1) {
         (progress.attempt_count, progress.next_send_ms, failure_backup.next_scan_ms) = (0, 0, 0);
     }
-    failure_backup.update_replicated_count(&step.committee);
+    failure_backup.update_replicated_count(&step.membership);
     let count =
         failure_backup.replicated_count.min(step.state().get_failure_log(step.member).end.count);
     if failure_backup.is_replicated(count) && count > step.state().backed_up_failure_count() {

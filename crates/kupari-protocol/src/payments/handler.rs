@@ -1,6 +1,6 @@
 //! Passes each [`PaymentsMessage`] to the role that it concerns.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::message::PaymentsMessage;
 use super::{Payments, failure_backup};
@@ -18,7 +18,7 @@ impl Payments {
     pub fn handle_message(
         &mut self,
         step: &mut Step,
-        from: MemberId,
+        from: AccountId,
         message: PaymentsMessage,
     ) -> Result<Option<PaymentsJob>, InvalidData> {
         match message {

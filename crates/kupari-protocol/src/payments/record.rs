@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Header, MemberId};
+use kupari_types::{AccountId, Header};
 
 use crate::api::{BalanceAlert, Failure};
 use crate::formats::define_tagged_enum;
@@ -30,17 +30,17 @@ define_tagged_enum! {
         /// Notes a client's statement that a queued payment was neither cancelled nor paid.
         ConfirmPayment(QueueIndex) = 23,
         /// Notes that the operator has reconciled the forgotten payments to this payee.
-        ReconcilePayee(MemberId) = 28,
+        ReconcilePayee(AccountId) = 28,
         /// Appends to the member's own log of failed ids.
         LogFailedId(FailedId) = 38,
         /// Continues or replaces the copy of another member's log of failed ids.
-        StoreFailedIds(MemberId, FailureLog) = 39,
+        StoreFailedIds(AccountId, FailureLog) = 39,
         /// Merges another member's copy of this member's log of failed ids.
         RecoverFailedIds(FailureLog) = 40,
         /// Keeps a queued payment out of every batch. Its `Fail` follows once this is committed.
         DecideFailure(QueueIndex, Failure) = 42,
         /// Notes that the payments accepted from now on repeat no forgotten payment to this payee.
-        SetReconciliationIndex(MemberId) = 43,
+        SetReconciliationIndex(AccountId) = 43,
         /// Notes that a quorum has this many entries of the member's log of failed ids.
         SetBackedUpFailureCount(u64) = 47,
         /// Makes those payments queued ones, because they cannot be batched again.

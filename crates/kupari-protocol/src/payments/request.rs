@@ -1,6 +1,6 @@
 //! The client requests about the member's own payments.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 #[cfg(doc)]
 use crate::api::*;
@@ -39,7 +39,7 @@ define_tagged_enum! {
         /// [`Failure::PossibleDuplicate`]. Answered with [`Response::Done`].
         Reconcile {
             /// A member, or the ledger. The member itself stands for its forgotten failed ids.
-            payee: MemberId,
+            payee: AccountId,
         } = 10,
         /// Ends the [`HoldReason::Confirmation`] of a payment. Answered with [`Response::Payment`] in any status.
         Confirm {

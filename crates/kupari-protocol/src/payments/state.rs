@@ -14,7 +14,7 @@ pub(crate) mod rollback;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::formats::Section;
@@ -32,9 +32,9 @@ pub(crate) struct PaymentsState {
     /// The queued payments that a client has confirmed since the latest rollback, and some finished ones.
     pub confirmed: BTreeSet<QueueIndex>,
     /// The payees that an operator has reconciled since then.
-    pub reconciled_payees: BTreeSet<MemberId>,
+    pub reconciled_payees: BTreeSet<AccountId>,
     /// By payee, the next queue index at its reconciliation. It counts only for `reconciled_payees`.
-    pub reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    pub reconciliation_indexes: BTreeMap<AccountId, QueueIndex>,
     /// The alert, and whether its latest event said that the balance is low.
     pub balance_alert: Option<(BalanceAlert, bool)>,
     pub failures: Failures,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{
-    Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MemberId, MerkleTree,
+    AccountId, Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree,
     RemittanceLayout, SignedHeader,
 };
 
@@ -73,7 +73,11 @@ impl<'a> Voter<'a> {
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
         verify_signatures: impl FnOnce(&[Arc<Batch>]) -> bool,
     ) -> Result<EndorsementPermit, Refusal> {
-        if !self.committee.are_ordered_members(batches.iter().map(|batch| batch.header().payer)) {
+        if !self
+            .membership
+            .registry
+            .are_ordered_accounts(batches.iter().map(|batch| batch.header().payer))
+        {
             return Err(Refusal::InvalidBatch);
         }
         if batches.iter().any(|batch| self.awaits_audit(batch.header().payer)) {
@@ -114,10 +118,10 @@ impl<'a> Voter<'a> {
 
     /// Returns whether no batch of `payer` may be locked yet. It could otherwise fill the history with
     /// evicted headers while a partition keeps the member from showing them.
-    fn awaits_audit(&self, payer: MemberId) -> bool {
+    fn awaits_audit(&self, payer: AccountId) -> bool {
         let lock_count = self.locks[payer.index()].batches.len();
         !self.has_quorum_connected
-            && self.released_headers.has_audit_backlog(self.committee, payer, lock_count)
+            && self.released_headers.has_audit_backlog(self.membership, payer, lock_count)
     }
 
     /// Returns whether `header` could have two receipts for one payment, and was signed after the upgrade
@@ -131,7 +135,7 @@ impl<'a> Voter<'a> {
     }
 
     /// Returns the entries of `sorted_layout_limits` for the payers that `permit` locks for the first time.
-    pub fn list_new_layout_limits(&self, permit: &EndorsementPermit) -> Vec<(MemberId, u64)> {
+    pub fn list_new_layout_limits(&self, permit: &EndorsementPermit) -> Vec<(AccountId, u64)> {
         let headers = permit.new_locks.iter().map(|batch| batch.header());
         // A sorted batch may have been certified before the upgrade, and its successor signed.
         let get_limit =
@@ -150,7 +154,7 @@ impl<'a> Voter<'a> {
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
     ) -> Validation {
         let Header { payer, index, .. } = *batch.header();
-        if self.committee.contains(payer) && index > self.cut.get_index(payer) + 1 {
+        if self.membership.registry.contains(payer) && index > self.cut.get_index(payer) + 1 {
             return Validation::Behind;
         }
         match self.validate_batch(batch, find_applied) {
@@ -166,7 +170,7 @@ impl<'a> Voter<'a> {
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
     ) -> Validation {
         let header = batch.header();
-        if !self.committee.contains(header.payer) {
+        if !self.membership.registry.contains(header.payer) {
             return Validation::Invalid;
         }
         if header.index <= self.cut.get_index(header.payer) {

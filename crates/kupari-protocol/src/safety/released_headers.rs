@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
+use kupari_types::{AccountId, MAX_LOCKED_HEADERS, Membership, SignedHeader};
 
 /// The headers of all payers, in equal shares. Each has about 250 bytes.
 const TOTAL_CAPACITY: usize = 8_192;
@@ -17,10 +17,10 @@ fn get_payer_capacity(member_count: usize) -> usize {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReleasedHeaders {
     /// By payer, oldest first, with their serial numbers. The signatures are verified.
-    headers: BTreeMap<MemberId, VecDeque<(u64, SignedHeader)>>,
+    headers: BTreeMap<AccountId, VecDeque<(u64, SignedHeader)>>,
     next_serial: u64,
     /// By member, the serial number below which its audit is finished.
-    audited_serials: BTreeMap<MemberId, u64>,
+    audited_serials: BTreeMap<AccountId, u64>,
 }
 
 impl ReleasedHeaders {
@@ -32,15 +32,15 @@ impl ReleasedHeaders {
         self.next_serial
     }
 
-    pub fn get_audited_serial(&self, peer: MemberId) -> u64 {
+    pub fn get_audited_serial(&self, peer: AccountId) -> u64 {
         self.audited_serials.get(&peer).copied().unwrap_or(0)
     }
 
-    fn iter_entries(&self, payer: MemberId) -> impl Iterator<Item = &(u64, SignedHeader)> {
+    fn iter_entries(&self, payer: AccountId) -> impl Iterator<Item = &(u64, SignedHeader)> {
         self.headers.get(&payer).into_iter().flatten()
     }
 
-    pub fn iter_headers(&self, payer: MemberId) -> impl Iterator<Item = &SignedHeader> {
+    pub fn iter_headers(&self, payer: AccountId) -> impl Iterator<Item = &SignedHeader> {
         self.iter_entries(payer).map(|(_, signed)| signed)
     }
 
@@ -63,15 +63,16 @@ impl ReleasedHeaders {
     /// its capacity.
     pub fn has_audit_backlog(
         &self,
-        committee: &Committee,
-        payer: MemberId,
+        membership: &Membership,
+        payer: AccountId,
         lock_count: usize,
     ) -> bool {
-        let count = (get_payer_capacity(committee.member_count()) / 2).saturating_sub(lock_count);
+        let count = (get_payer_capacity(membership.registry.account_count()) / 2)
+            .saturating_sub(lock_count);
         let entry = self.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
         entry.is_some_and(|(serial, _)| {
             let auditors = self.audited_serials.values().filter(|&audited| audited > serial);
-            auditors.count() < committee.quorum_size()
+            auditors.count() < membership.committee.quorum_size()
         })
     }
 
@@ -82,7 +83,7 @@ impl ReleasedHeaders {
         headers: &[SignedHeader],
     ) -> Vec<(u64, SignedHeader)> {
         let capacity = get_payer_capacity(member_count);
-        let mut new_counts = BTreeMap::<MemberId, usize>::new();
+        let mut new_counts = BTreeMap::<AccountId, usize>::new();
         headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
         // A step releases at most one window of a payer, so no new header is evicted.
         let evictions = new_counts.into_iter().flat_map(|(payer, new_count)| {
@@ -105,9 +106,9 @@ impl ReleasedHeaders {
         }
     }
 
-    pub fn finish_peer_audit(&mut self, member_count: usize, peer: MemberId, next_serial: u64) {
+    pub fn finish_peer_audit(&mut self, member_count: usize, peer: AccountId, next_serial: u64) {
         self.audited_serials.insert(peer, next_serial);
-        let members = (0..).map(MemberId).take(member_count);
+        let members = (0..).map(AccountId).take(member_count);
         let first_serial = members.map(|member| self.get_audited_serial(member)).min();
         self.headers.retain(|_, entries| {
             entries.retain(|&(serial, _)| Some(serial) >= first_serial);

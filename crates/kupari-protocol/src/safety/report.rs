@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{Batch, Generation, MemberId};
+use kupari_types::{AccountId, Batch, Generation};
 
 use super::Voter;
 
 /// The right to report on seals, once the block that shows their start is committed. From then on
 /// no leader of the member endorses the sealed generations.
 #[derive(Debug, PartialEq)]
-pub(crate) struct ReportPermit(Vec<(MemberId, Generation)>);
+pub(crate) struct ReportPermit(Vec<(AccountId, Generation)>);
 
 impl ReportPermit {
     pub fn into_transaction(self) -> Transaction {
@@ -23,11 +23,11 @@ impl Voter<'_> {
     ///
     /// An abstainer may have forgotten an endorsement, so its report must not count toward the quorum.
     /// It follows that quorum, because after a restore of the ledger a seal can need every member's.
-    pub fn permit_reports(&self, member: MemberId) -> Option<ReportPermit> {
-        let accounts = self.committee.members().zip(&self.view.accounts);
+    pub fn permit_reports(&self, member: AccountId) -> Option<ReportPermit> {
+        let accounts = self.membership.registry.accounts().zip(&self.view.accounts);
         let reportable = accounts.filter(|&(payer, account)| {
             let Some(seal) = &account.seal else { return false };
-            let has_quorum = seal.reporters.len() >= self.committee.quorum_size();
+            let has_quorum = seal.reporters.len() >= self.membership.committee.quorum_size();
             !seal.reporters.contains(member)
                 && !self.is_rollback_unchecked
                 && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum)
@@ -40,7 +40,7 @@ impl Voter<'_> {
 
     /// Returns whether the head of `payer` is from the seal that closed its account, or a later one.
     /// No honest member has endorsed anything above it, so a rollback has lost nothing.
-    fn has_final_head(&self, payer: MemberId) -> bool {
+    fn has_final_head(&self, payer: AccountId) -> bool {
         let account = self.view.get_account(payer);
         account.status == AccountStatus::Closed
             && self.cut.get_head(payer).is_some_and(|head| head.header().is_seal())
@@ -49,7 +49,7 @@ impl Voter<'_> {
                 .is_some_and(|height| height <= self.cut.get_block_height(payer))
     }
 
-    fn is_chain_on_ledger(&self, payer: MemberId) -> bool {
+    fn is_chain_on_ledger(&self, payer: AccountId) -> bool {
         let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
         let candidates = select_candidates(&chain.batches, self.get_outflow_limit(payer));
         let contested = chain.contested_by.iter().map(|signed| &signed.header);

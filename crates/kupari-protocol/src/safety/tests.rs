@@ -11,8 +11,8 @@ use kupari_types::{
 
 use super::*;
 
-const MEMBER: MemberId = MemberId(0);
-const PAYER: MemberId = MemberId(1);
+const MEMBER: AccountId = AccountId(0);
+const PAYER: AccountId = AccountId(1);
 const DEPOSIT: u64 = 1_000_000;
 const HEIGHT: u64 = 10;
 
@@ -23,16 +23,16 @@ struct Fixture {
     view: LedgerView,
     abstention: Option<Abstention>,
     released_headers: ReleasedHeaders,
-    sorted_layout_limits: BTreeMap<MemberId, u64>,
+    sorted_layout_limits: BTreeMap<AccountId, u64>,
 }
 
 impl Fixture {
     /// The chain of `PAYER` has one certified skip.
     fn new() -> Self {
         let network = TestNetwork::new(4, DEPOSIT);
-        let mut cut = Cut::new(&network.committee);
+        let mut cut = Cut::new(&network.membership);
         network.pay(&mut cut, PAYER, &[]);
-        let view = LedgerView { height: HEIGHT, ..LedgerView::from_genesis(&network.committee) };
+        let view = LedgerView { height: HEIGHT, ..LedgerView::from_genesis(&network.membership) };
         Self {
             network,
             cut,
@@ -47,9 +47,9 @@ impl Fixture {
     fn get_voter(&self) -> Voter<'_> {
         let Self { network, cut, locks, view, abstention, released_headers, sorted_layout_limits } =
             self;
-        let (committee, abstention) = (&*network.committee, *abstention);
+        let (membership, abstention) = (&*network.membership, *abstention);
         Voter {
-            committee,
+            membership,
             cut,
             locks,
             view,
@@ -210,7 +210,7 @@ fn sequence_number_of_a_released_lock_is_not_endorsed_again() {
 #[test]
 fn sequence_number_of_a_released_version_1_lock_is_not_endorsed_again() {
     let mut fixture = Fixture::new();
-    fixture.cut = Cut::new(&fixture.network.committee);
+    fixture.cut = Cut::new(&fixture.network.membership);
     let remove_session = |fixture: &Fixture, batch: Arc<Batch>| {
         let header = Header { session: None, ..batch.header().clone() };
         assert!(header.is_version_1());
@@ -270,7 +270,7 @@ fn next_generation_waits_for_the_block_that_ends_the_seal() {
     fixture.start_seal();
     let (network, tip) = (&fixture.network, fixture.get_tip());
     let header = tip.create_seal_header(1, HEIGHT + 1);
-    let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+    let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
     fixture.cut.merge_entry(&CutEntry { head, totals: tip.totals().clone().into() });
     let skip = fixture.create_skip(0);
     assert_eq!(fixture.endorse(&skip), Err(Refusal::Behind));
@@ -312,8 +312,13 @@ fn abstainer_reports_only_after_a_quorum() {
     let mut fixture = Fixture::new();
     fixture.abstention = Some(Abstention::AwaitingHeight);
     fixture.start_seal();
-    let committee = fixture.network.committee.clone();
-    for reporter in committee.members().filter(|&it| it != MEMBER).take(committee.quorum_size()) {
+    let membership = fixture.network.membership.clone();
+    for reporter in membership
+        .registry
+        .accounts()
+        .filter(|&it| it != MEMBER)
+        .take(membership.committee.quorum_size())
+    {
         assert!(!fixture.can_report());
         fixture.account_mut().seal.as_mut().unwrap().reporters.insert(reporter);
     }

@@ -8,7 +8,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use kupari_replication::Snapshot;
 use kupari_types::encoding::encode;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 
 use super::MemberState;
 use crate::formats::{read_section, write_section};
@@ -40,25 +40,25 @@ impl MemberState {
     }
 
     pub(crate) fn from_snapshot(
-        committee: &Committee,
-        member: MemberId,
+        membership: &Membership,
+        member: AccountId,
         snapshot: Option<&Snapshot>,
     ) -> io::Result<(HistoryPosition, Self)> {
         let Some((version, mut bytes)) = snapshot.map(split_version).transpose()? else {
-            return Ok((HistoryPosition::default(), Self::new(committee, member)));
+            return Ok((HistoryPosition::default(), Self::new(membership, member)));
         };
         let create_error = |message| io::Error::new(io::ErrorKind::InvalidData, message);
         let bytes = &mut bytes;
         let history_end = HistoryPosition::deserialize(bytes)?;
         let state = match version {
             VERSION => Self {
-                member: MemberId::deserialize(bytes)?,
+                member: AccountId::deserialize(bytes)?,
                 time_ms: u64::deserialize(bytes)?,
                 chain: read_section(bytes)?,
                 payments: read_section(bytes)?,
                 feed: read_section(bytes)?,
             },
-            2..VERSION => migration::read_state(committee, version, bytes)?,
+            2..VERSION => migration::read_state(membership, version, bytes)?,
             _ => {
                 return Err(create_error(format!(
                     "the snapshot has format version {version}, expected 2 to {VERSION}"

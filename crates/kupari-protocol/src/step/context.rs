@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Committee, MemberId, Time};
+use kupari_types::{AccountId, Batch, Membership, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -23,8 +23,8 @@ const MAX_BACKLOG: usize = 64;
 
 /// What a new leader starts from.
 pub(crate) struct StepOptions {
-    pub committee: Arc<Committee>,
-    pub member: MemberId,
+    pub membership: Arc<Membership>,
+    pub member: AccountId,
     pub tuning: Tuning,
     /// The state after the whole log, including its uncommitted entries.
     pub state: MemberState,
@@ -36,8 +36,8 @@ pub(crate) struct StepOptions {
 /// No role communicates with another through this type: a role takes whatever else it reads as a
 /// parameter, and returns what it produces.
 pub(crate) struct Step {
-    pub committee: Arc<Committee>,
-    pub member: MemberId,
+    pub membership: Arc<Membership>,
+    pub member: AccountId,
     pub tuning: Tuning,
     pub now: Time,
     pub clock: IntervalClock,
@@ -57,17 +57,17 @@ pub(crate) struct Step {
 
 impl Step {
     pub fn new(options: StepOptions, gate: Gate) -> Self {
-        let StepOptions { committee, member, tuning, state, ids, mut rng, now } = options;
+        let StepOptions { membership, member, tuning, state, ids, mut rng, now } = options;
         Self {
-            clock: IntervalClock::new(&committee, member, rng.random(), now),
+            clock: IntervalClock::new(&membership, member, rng.random(), now),
 
-            peers: Peers::new(&committee, member),
+            peers: Peers::new(&membership, member),
             working: WorkingState::new(state, ids, gate.derive_secret()),
             effects: Vec::new(),
             loopback: VecDeque::new(),
 
             deadline_ms: 0,
-            committee,
+            membership,
             member,
             tuning,
             now,
@@ -159,7 +159,7 @@ impl Step {
         self.gate.get_backlog() >= MAX_BACKLOG
     }
 
-    pub fn send(&mut self, to: MemberId, message: impl Into<PeerMessage>) {
+    pub fn send(&mut self, to: AccountId, message: impl Into<PeerMessage>) {
         let message = message.into();
         if to == self.member {
             self.loopback.push_back(message);
@@ -181,8 +181,12 @@ impl Step {
     }
 
     /// Ignores `peer` for a while, because it sent something that no honest member sends.
-    pub fn ban(&mut self, peer: MemberId, reason: &str) {
-        tracing::warn!(peer = self.committee.get_name(peer), reason, "ignoring a faulty member");
+    pub fn ban(&mut self, peer: AccountId, reason: &str) {
+        tracing::warn!(
+            peer = self.membership.registry.get_name(peer),
+            reason,
+            "ignoring a faulty member"
+        );
         self.peers.ban(peer, self.now.monotonic_ms + self.tuning.ban_ms);
     }
 
@@ -191,13 +195,13 @@ impl Step {
         batch.header().index <= self.state().cut().get_index(batch.header().payer)
     }
 
-    pub fn list_reachable_peers(&self) -> Vec<MemberId> {
-        let peers = self.committee.members().filter(|&member| member != self.member);
+    pub fn list_reachable_peers(&self) -> Vec<AccountId> {
+        let peers = self.membership.registry.accounts().filter(|&member| member != self.member);
         peers.filter(|&peer| self.peers.is_reachable(peer, self.now_ms())).collect()
     }
 
     pub fn has_quorum_connected(&self) -> bool {
-        self.peers.connected_count() >= self.committee.quorum_size()
+        self.peers.connected_count() >= self.membership.committee.quorum_size()
     }
 }
 
@@ -205,12 +209,12 @@ impl Step {
 impl Step {
     /// Returns the step of member 0 of `network` at genesis.
     pub fn from_test_network(network: &kupari_types::testing::TestNetwork) -> Self {
-        let (committee, member) = (network.committee.clone(), MemberId(0));
+        let (membership, member) = (network.membership.clone(), AccountId(0));
         let (state, rng) =
-            (MemberState::new(&committee, member), rand::SeedableRng::from_seed([0; 32]));
+            (MemberState::new(&membership, member), rand::SeedableRng::from_seed([0; 32]));
         let (tuning, now) = Default::default();
         let ids = IdRegistry::new(state.outbox(), &[]);
-        let seed = StepOptions { committee, member, tuning, state, ids, rng, now };
+        let seed = StepOptions { membership, member, tuning, state, ids, rng, now };
         let mut step = Self::new(seed, Gate::new(network.keys[0].clone(), 1));
         step.clock.trust_system_clock();
         step

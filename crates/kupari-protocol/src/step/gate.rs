@@ -13,7 +13,7 @@ use kupari_replication::Replica;
 use kupari_types::crypto::{Endorsement, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
-use kupari_types::{Certificate, Committee, Digest, MemberId, SignedHeader};
+use kupari_types::{AccountId, Certificate, Digest, Membership, SignedHeader};
 
 use crate::history::HistoryRecord;
 use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
@@ -23,7 +23,7 @@ pub(crate) type CallId = u64;
 
 /// Something that must not happen before the records that precede it are committed.
 pub(crate) enum Action {
-    Endorse { aggregator: MemberId, permit: EndorsementPermit },
+    Endorse { aggregator: AccountId, permit: EndorsementPermit },
     Sign(HeaderPermit),
     Report(ReportPermit),
     Answer(CallId),
@@ -31,7 +31,7 @@ pub(crate) enum Action {
 
 /// The result of a released [`Action`].
 pub(crate) enum Released {
-    Endorsement { aggregator: MemberId, root: Digest, endorsement: Endorsement },
+    Endorsement { aggregator: AccountId, root: Digest, endorsement: Endorsement },
     Header(SignedHeader),
     Report(Transaction),
     Answer(CallId),
@@ -171,7 +171,7 @@ impl Gate {
     /// Performs the actions whose conditions hold.
     pub fn release(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         replica: &Replica,
         applied_index: u64,
     ) -> Vec<Released> {
@@ -180,7 +180,7 @@ impl Gate {
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, permit } => {
                 let root = permit.root();
-                let message = Certificate::get_endorsed_message(committee, &root);
+                let message = Certificate::get_endorsed_message(membership, &root);
                 Released::Endorsement {
                     aggregator,
                     root,
@@ -188,7 +188,7 @@ impl Gate {
                 }
             }
             Action::Sign(permit) => {
-                Released::Header(permit.into_header().sign(committee, self.signer.as_ref()))
+                Released::Header(permit.into_header().sign(membership, self.signer.as_ref()))
             }
             Action::Report(permit) => Released::Report(permit.into_transaction()),
             Action::Answer(call) => Released::Answer(call),

@@ -12,7 +12,7 @@
 mod tests;
 mod vote;
 
-use kupari_types::{Committee, MemberId, Time};
+use kupari_types::{AccountId, Membership, Time};
 
 pub(crate) use self::vote::TimeInterval;
 use self::vote::{Reading, Tally};
@@ -44,9 +44,9 @@ struct Sample {
 }
 
 pub(crate) struct IntervalClock {
-    member: MemberId,
+    member: AccountId,
     /// The source after the last member.
-    ledger: MemberId,
+    ledger: AccountId,
     min_vote_count: usize,
     /// At least 2.
     quorum_size: usize,
@@ -63,24 +63,26 @@ pub(crate) struct IntervalClock {
     /// The time of the latest [`IntervalClock::advance`].
     previous_time: Option<Time>,
     /// The source of the latest periodic query.
-    polled_source: MemberId,
+    polled_source: AccountId,
     next_poll_ms: u64,
     next_retry_ms: u64,
     retry_delay_ms: u64,
 }
 
 impl IntervalClock {
-    pub fn new(committee: &Committee, member: MemberId, nonce_offset: u64, now: Time) -> Self {
+    pub fn new(membership: &Membership, member: AccountId, nonce_offset: u64, now: Time) -> Self {
         // The only member of a network must not depend on the ledger.
-        let min_vote_count = (committee.fault_tolerance() + 1).max(2).min(committee.member_count());
+        let min_vote_count = (membership.committee.fault_tolerance() + 1)
+            .max(2)
+            .min(membership.registry.account_count());
         let tally = Tally::new(std::iter::empty(), 2);
         Self {
             member,
-            ledger: committee.ledger_payee(),
+            ledger: membership.config.ledger_payee(),
             min_vote_count,
-            quorum_size: committee.quorum_size().max(2),
+            quorum_size: membership.committee.quorum_size().max(2),
             nonce_offset,
-            samples: vec![None; committee.member_count() + 1],
+            samples: vec![None; membership.registry.account_count() + 1],
             tally,
             start_ms: now.monotonic_ms,
             start_tally: Some(tally),
@@ -127,7 +129,7 @@ impl IntervalClock {
                 && self.samples.iter().flatten().all(|sample| sample.query_ms >= self.start_ms)
     }
 
-    pub fn create_query(&self, now: Time, source: MemberId) -> Effect {
+    pub fn create_query(&self, now: Time, source: AccountId) -> Effect {
         let nonce = self.nonce_offset.wrapping_add(now.monotonic_ms);
         match source == self.ledger {
             true => Effect::QueryLedgerTime { nonce },
@@ -142,8 +144,8 @@ impl IntervalClock {
         self.lacks_narrow_sample(now, self.ledger).then(|| self.create_query(now, self.ledger))
     }
 
-    /// `source` is another member, or [`Committee::ledger_payee`].
-    pub fn handle_answer(&mut self, now: Time, source: MemberId, nonce: u64, unix_ms: u64) {
+    /// `source` is another member, or [`Membership::ledger_payee`].
+    pub fn handle_answer(&mut self, now: Time, source: AccountId, nonce: u64, unix_ms: u64) {
         let query_ms = nonce.wrapping_sub(self.nonce_offset);
         let sample = &mut self.samples[source.index()];
         if (self.start_ms..=now.monotonic_ms).contains(&query_ms)
@@ -159,7 +161,7 @@ impl IntervalClock {
     pub fn advance(
         &mut self,
         now: Time,
-        is_reachable: impl Fn(MemberId) -> bool,
+        is_reachable: impl Fn(AccountId) -> bool,
         effects: &mut Vec<Effect>,
     ) -> u64 {
         let (now_ms, source_count) = (now.monotonic_ms, self.samples.len() as u64);
@@ -169,7 +171,7 @@ impl IntervalClock {
         if !is_wide {
             self.retry_delay_ms = MIN_RETRY_DELAY_MS;
         } else if self.next_retry_ms <= now_ms {
-            let all_sources = (0..=self.ledger.0).map(MemberId);
+            let all_sources = (0..=self.ledger.0).map(AccountId);
             sources.extend(all_sources.filter(|&source| self.lacks_narrow_sample(now, source)));
             self.next_retry_ms = now_ms + self.retry_delay_ms;
             self.retry_delay_ms =
@@ -177,7 +179,7 @@ impl IntervalClock {
         }
         if self.next_poll_ms <= now_ms {
             self.next_poll_ms = now_ms + QUERY_INTERVAL_MS / source_count;
-            self.polled_source = MemberId((self.polled_source.0 + 1) % (self.ledger.0 + 1));
+            self.polled_source = AccountId((self.polled_source.0 + 1) % (self.ledger.0 + 1));
             self.drop_stale_sample(now_ms, self.polled_source);
             sources.push(self.polled_source);
         }
@@ -214,7 +216,7 @@ impl IntervalClock {
     }
 
     /// The bounds of the interval may come from two answers, so each gets half of the target width.
-    fn lacks_narrow_sample(&self, now: Time, source: MemberId) -> bool {
+    fn lacks_narrow_sample(&self, now: Time, source: AccountId) -> bool {
         self.samples[source.index()].is_none_or(|Sample { query_ms, reading }| {
             let width_ms = reading.extrapolate_to(now.monotonic_ms).get_width_ms();
             query_ms < self.start_ms || width_ms > TARGET_WIDTH_MS / 2
@@ -222,7 +224,7 @@ impl IntervalClock {
     }
 
     /// An isolated node keeps all of its samples, so its interval continues.
-    fn drop_stale_sample(&mut self, now_ms: u64, source: MemberId) {
+    fn drop_stale_sample(&mut self, now_ms: u64, source: AccountId) {
         let is_stale = |sample: &Sample| sample.query_ms + SAMPLE_LIFETIME_MS < now_ms;
         let fresh_samples = self.samples.iter().flatten().filter(|sample| !is_stale(sample));
         if self.samples[source.index()].as_ref().is_some_and(is_stale)

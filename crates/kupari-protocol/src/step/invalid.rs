@@ -1,6 +1,6 @@
 //! Messages that no honest member sends. Their sender is ignored for a while.
 
-use kupari_types::{Batch, MemberId};
+use kupari_types::{AccountId, Batch};
 
 use super::Step;
 
@@ -11,15 +11,15 @@ pub(crate) struct InvalidData(pub &'static str);
 /// Checks that `payers` are members, in increasing order.
 pub(crate) fn check_payer_order(
     step: &Step,
-    payers: impl Iterator<Item = MemberId> + Clone,
+    payers: impl Iterator<Item = AccountId> + Clone,
 ) -> Result<(), InvalidData> {
-    let is_valid = step.committee.are_ordered_members(payers);
+    let is_valid = step.membership.registry.are_ordered_accounts(payers);
     is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
 }
 
 /// Checks that `items` has one item per member.
 pub(crate) fn check_member_list<T>(step: &Step, items: &[T]) -> Result<(), InvalidData> {
-    let is_valid = items.len() == step.committee.member_count();
+    let is_valid = items.len() == step.membership.registry.account_count();
     is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
 }
 

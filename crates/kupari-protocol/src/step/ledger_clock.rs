@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use kupari_types::{Committee, Time};
+use kupari_types::{Membership, Time};
 
 /// The best of this many blocks counts, so that one late delivery does not set the clock back.
 const SAMPLE_COUNT: usize = 4;
@@ -21,8 +21,8 @@ pub(crate) struct LedgerClock {
 }
 
 impl LedgerClock {
-    pub fn new(committee: &Committee) -> Self {
-        let block_interval_ms = committee.genesis().parameters.block_interval_ms;
+    pub fn new(membership: &Membership) -> Self {
+        let block_interval_ms = membership.config.genesis().parameters.block_interval_ms;
         Self { block_interval_ms, samples: VecDeque::new() }
     }
 

@@ -1,6 +1,6 @@
 //! Which members are reachable, what they have cost, and which have misbehaved.
 
-use kupari_types::{Committee, FairShare, MemberId, ShareLimits};
+use kupari_types::{AccountId, FairShare, Membership, ShareLimits};
 
 /// The time that verifying a certificate takes.
 pub(crate) const PAIRING_COST_US: u64 = 1_800;
@@ -22,7 +22,7 @@ struct Peer {
 }
 
 pub(crate) struct Peers {
-    member: MemberId,
+    member: AccountId,
     peers: Vec<Peer>,
     connected_count: usize,
     pub verification_us: FairShare,
@@ -30,8 +30,8 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(committee: &Committee, member: MemberId) -> Self {
-        let mut peers = vec![Peer::default(); committee.member_count()];
+    pub fn new(membership: &Membership, member: AccountId) -> Self {
+        let mut peers = vec![Peer::default(); membership.registry.account_count()];
         peers[member.index()].is_connected = true;
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
         let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
@@ -43,7 +43,7 @@ impl Peers {
         if is_forwarded { &mut self.forwarded_verification_us } else { &mut self.verification_us }
     }
 
-    pub fn set_connected(&mut self, member: MemberId, is_connected: bool) {
+    pub fn set_connected(&mut self, member: AccountId, is_connected: bool) {
         let was_connected =
             std::mem::replace(&mut self.peers[member.index()].is_connected, is_connected);
         self.connected_count =
@@ -55,22 +55,22 @@ impl Peers {
         self.connected_count
     }
 
-    pub fn is_connected(&self, member: MemberId) -> bool {
+    pub fn is_connected(&self, member: AccountId) -> bool {
         self.peers[member.index()].is_connected
     }
 
-    pub fn ban(&mut self, member: MemberId, until_ms: u64) {
+    pub fn ban(&mut self, member: AccountId, until_ms: u64) {
         if member != self.member {
             self.peers[member.index()].banned_until_ms = until_ms;
         }
     }
 
-    pub fn is_banned(&self, member: MemberId, now_ms: u64) -> bool {
+    pub fn is_banned(&self, member: AccountId, now_ms: u64) -> bool {
         now_ms < self.peers[member.index()].banned_until_ms
     }
 
     /// Returns whether an answer from `member` could arrive and be heard.
-    pub fn is_reachable(&self, member: MemberId, now_ms: u64) -> bool {
+    pub fn is_reachable(&self, member: AccountId, now_ms: u64) -> bool {
         self.peers[member.index()].is_connected && !self.is_banned(member, now_ms)
     }
 }
@@ -79,8 +79,9 @@ impl Peers {
 const MAX_NAME_COUNT: usize = 8;
 
 /// Returns the first [`MAX_NAME_COUNT`] names of `members`, and the number of the others.
-pub(crate) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
-    let names = members.iter().take(MAX_NAME_COUNT).map(|&member| committee.get_name(member));
+pub(crate) fn join_names(membership: &Membership, members: &[AccountId]) -> String {
+    let names =
+        members.iter().take(MAX_NAME_COUNT).map(|&member| membership.registry.get_name(member));
     let names = Vec::from_iter(names).join(", ");
     match members.len().saturating_sub(MAX_NAME_COUNT) {
         0 => names,

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{Batch, Committee, Cut, CutEntry, MemberId, MemberSet, Totals};
+use kupari_types::{AccountId, Batch, Cut, CutEntry, MemberSet, Membership, Totals};
 
 use super::SettlementState;
 
 /// The latest accepted head of each payer that this process has fetched.
 #[derive(Default)]
 pub struct LedgerHeads {
-    pub(super) entries: BTreeMap<MemberId, CutEntry>,
+    pub(super) entries: BTreeMap<AccountId, CutEntry>,
 }
 
 /// The payers whose accepted heads must be fetched first.
@@ -25,7 +25,7 @@ pub struct MissingHeads(MemberSet);
 impl MissingHeads {
     /// Returns the `head_indexes` of a query for these heads and for all that are ahead of `cut`.
     pub(super) fn list_head_indexes(&self, cut: &Cut, view: &LedgerView) -> Vec<u64> {
-        let accounts = (0..).map(MemberId).zip(&view.accounts);
+        let accounts = (0..).map(AccountId).zip(&view.accounts);
         let indexes = accounts.map(|(payer, account)| match self.0.contains(payer) {
             true => 0,
             false => cut.get_index(payer).min(account.accepted_index),
@@ -45,7 +45,7 @@ impl LedgerHeads {
     pub fn iter_conflicts(
         &self,
         state: &impl SettlementState,
-    ) -> impl Iterator<Item = (MemberId, FraudProof)> {
+    ) -> impl Iterator<Item = (AccountId, FraudProof)> {
         self.entries.iter().filter(|(_, entry)| !entry.head.is_from_ledger()).filter_map(
             |(&payer, entry)| {
                 let head_proofs = state.cut().get_entry(payer).into_iter().flat_map(|own| {
@@ -70,7 +70,7 @@ impl LedgerHeads {
         &self,
         state: &'a impl SettlementState,
         view: &LedgerView,
-        payer: MemberId,
+        payer: AccountId,
     ) -> &'a [Arc<Batch>] {
         let locks = state.get_locks(payer);
         // An earlier head counts too, or a payer could move its head in every block to hide it.
@@ -88,7 +88,7 @@ impl LedgerHeads {
     /// omitted them, or they spend inflow that it cannot accept. The other heads merge solvently.
     pub fn find_unsettleable_payers(
         &self,
-        committee: &Committee,
+        membership: &Membership,
         state: &impl SettlementState,
         view: &LedgerView,
     ) -> Result<MemberSet, MissingHeads> {
@@ -96,10 +96,11 @@ impl LedgerHeads {
         let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
         self.require_heads(
             view,
-            committee.members().filter(|&payer| !may_extend(cut, view, payer)),
+            membership.registry.accounts().filter(|&payer| !may_extend(cut, view, payer)),
         )?;
-        let mut inflows = Vec::from_iter(committee.members().map(|payee| cut.get_inflow(payee)));
-        let empty_totals = Totals::new(committee);
+        let mut inflows =
+            Vec::from_iter(membership.registry.accounts().map(|payee| cut.get_inflow(payee)));
+        let empty_totals = Totals::new(membership);
         let use_accepted_totals = |inflows: &mut [u128], payer| {
             let entry = self.get_entry(view, payer);
             let totals = entry.map_or(&empty_totals, |entry| &entry.totals);
@@ -109,7 +110,8 @@ impl LedgerHeads {
             }
         };
         let mut payers = MemberSet::default();
-        for entry in committee.members().filter_map(|payer| self.get_entry(view, payer)) {
+        for entry in membership.registry.accounts().filter_map(|payer| self.get_entry(view, payer))
+        {
             let payer = entry.payer();
             if is_ahead(payer) && cut.get_totals(payer).is_at_least(&entry.totals) {
                 continue;
@@ -119,19 +121,19 @@ impl LedgerHeads {
                 payers.insert(payer);
             }
         }
-        while let Some(payer) = committee.members().find(|&payer| {
+        while let Some(payer) = membership.registry.accounts().find(|&payer| {
             let limit = view.get_account(payer).compute_outflow_limit(inflows[payer.index()]);
             is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
         }) {
             // Any payee may become insolvent in turn, so one query fetches every head.
-            self.require_heads(view, committee.members())?;
+            self.require_heads(view, membership.registry.accounts())?;
             use_accepted_totals(&mut inflows, payer);
             payers.insert(payer);
         }
         Ok(payers)
     }
 
-    fn get_entry(&self, view: &LedgerView, payer: MemberId) -> Option<&CutEntry> {
+    fn get_entry(&self, view: &LedgerView, payer: AccountId) -> Option<&CutEntry> {
         let accepted_index = view.get_account(payer).accepted_index;
         self.entries.get(&payer).filter(|entry| entry.head.header().index == accepted_index)
     }
@@ -139,7 +141,7 @@ impl LedgerHeads {
     fn require_heads(
         &self,
         view: &LedgerView,
-        payers: impl Iterator<Item = MemberId>,
+        payers: impl Iterator<Item = AccountId>,
     ) -> Result<(), MissingHeads> {
         let missing = MemberSet::from_iter(payers.filter(|&payer| {
             view.get_account(payer).accepted_index > 0 && self.get_entry(view, payer).is_none()
@@ -149,7 +151,7 @@ impl LedgerHeads {
 }
 
 /// Returns whether `view` is consistent with the accepted head of `payer` being in the chain of `cut`.
-fn may_extend(cut: &Cut, view: &LedgerView, payer: MemberId) -> bool {
+fn may_extend(cut: &Cut, view: &LedgerView, payer: AccountId) -> bool {
     let account = view.get_account(payer);
     let (index, outflow) = (cut.get_index(payer), cut.get_outflow(payer));
     (index, outflow) == (account.accepted_index, account.accepted_outflow)

@@ -12,12 +12,12 @@ use super::*;
 const DEPOSIT: u64 = 10_000;
 const BLOCK_MS: u64 = 1_000;
 const INTERVAL_BLOCKS: u64 = 10;
-const PAYER: MemberId = MemberId(0);
-const PAYEE: MemberId = MemberId(1);
+const PAYER: AccountId = AccountId(0);
+const PAYEE: AccountId = AccountId(1);
 
 struct State {
     cut: Cut,
-    locks: BTreeMap<MemberId, Vec<Arc<Batch>>>,
+    locks: BTreeMap<AccountId, Vec<Arc<Batch>>>,
     observed_time_ms: u64,
     evidence: Vec<FraudProof>,
 }
@@ -27,7 +27,7 @@ impl SettlementState for State {
         &self.cut
     }
 
-    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>] {
+    fn get_locks(&self, payer: AccountId) -> &[Arc<Batch>] {
         self.locks.get(&payer).map_or(&[], Vec::as_slice)
     }
 
@@ -54,14 +54,15 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(member_count: usize, nodes: impl IntoIterator<Item = (u16, ReplicaId)>) -> Self {
+    fn new(member_count: usize, nodes: impl IntoIterator<Item = (u32, ReplicaId)>) -> Self {
         let network = TestNetwork::new(member_count, DEPOSIT);
-        let committee = &network.committee;
-        let create_watcher = |(id, replica)| Watcher::new(committee.clone(), MemberId(id), replica);
+        let membership = &network.membership;
+        let create_watcher =
+            |(id, replica)| Watcher::new(membership.clone(), AccountId(id), replica);
         Self {
-            ledger: MemoryLedger::new(committee.clone(), network.ledger_keys.clone()),
+            ledger: MemoryLedger::new(membership.clone(), network.ledger_keys.clone()),
             state: State {
-                cut: Cut::new(committee),
+                cut: Cut::new(membership),
                 locks: BTreeMap::new(),
                 observed_time_ms: 0,
                 evidence: Vec::new(),
@@ -75,19 +76,22 @@ impl Fixture {
         }
     }
 
-    fn with_all_nodes(member_count: u16) -> Self {
-        Self::new(member_count.into(), (0..member_count).flat_map(|id| [(id, 0), (id, 1), (id, 2)]))
+    fn with_all_nodes(member_count: u32) -> Self {
+        Self::new(
+            member_count as usize,
+            (0..member_count).flat_map(|id| [(id, 0), (id, 1), (id, 2)]),
+        )
     }
 
     fn send_payment(&mut self, amount: u64) {
         self.network.pay(&mut self.state.cut, PAYER, &[(PAYEE, amount)]);
     }
 
-    fn submit_transaction(&mut self, sender: MemberId, transaction: Transaction) {
+    fn submit_transaction(&mut self, sender: AccountId, transaction: Transaction) {
         let (keys, height) =
             (self.network.keys[sender.index()].as_ref(), self.ledger.view().height);
         let signed =
-            SignedTransaction::sign(&self.network.committee, sender, keys, height, transaction);
+            SignedTransaction::sign(&self.network.membership, sender, keys, height, transaction);
         self.ledger.submit_transaction(signed).unwrap();
     }
 
@@ -252,7 +256,7 @@ fn node_that_returns_just_before_the_last_block_reports_in_time() {
     fixture.send_payment(100);
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
     fixture.run_blocks(39);
-    fixture.watchers.push(Watcher::new(fixture.network.committee.clone(), MemberId(3), 2));
+    fixture.watchers.push(Watcher::new(fixture.network.membership.clone(), AccountId(3), 2));
     fixture.run_blocks(2);
     assert_eq!(fixture.ledger.view().get_account(PAYER).released, u128::from(DEPOSIT - 100));
 }
@@ -276,14 +280,14 @@ fn evidence_is_repeated_until_the_slash_shows() {
 #[test]
 fn stream_of_later_seals_does_not_keep_a_lock_from_the_ledger() {
     let mut fixture = Fixture::new(52, [(1, 0)]);
-    let committee = fixture.network.committee.clone();
+    let membership = fixture.network.membership.clone();
     fixture.send_payment(100);
     let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
     fixture.state.locks.insert(PAYER, vec![Arc::new(lock)]);
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
     for block_index in 0..45 {
         let mut reports = Vec::new();
-        for payer in [2, 3].map(|first_id| MemberId(first_id + block_index % 8 * 2)) {
+        for payer in [2, 3].map(|first_id| AccountId(first_id + block_index % 8 * 2)) {
             if let Some(seal) = fixture.ledger.contract().accepted_cut().get_entry(payer) {
                 fixture.state.cut.merge_entry(&seal);
             }
@@ -293,7 +297,7 @@ fn stream_of_later_seals_does_not_keep_a_lock_from_the_ledger() {
             reports.push((payer, generation + 1));
         }
         fixture.run_blocks(1);
-        for member in committee.members() {
+        for member in membership.registry.accounts() {
             fixture.submit_transaction(member, Transaction::ReportSeals(reports.clone()));
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountView, FraudProof, LedgerView, Transaction};
-use kupari_types::{Batch, Committee, Cut, MemberId, MemberSet};
+use kupari_types::{AccountId, Batch, Cut, MemberSet, Membership};
 
 use super::LedgerHeads;
 use crate::MemberState;
@@ -14,7 +14,7 @@ pub trait SettlementState {
     /// Returns the applied cut, which is solvent and funds every lock.
     fn cut(&self) -> &Cut;
     /// Returns the chain of `payer` above its head that this member may have endorsed.
-    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>];
+    fn get_locks(&self, payer: AccountId) -> &[Arc<Batch>];
     /// Iterates over the verified evidence.
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof>;
     /// Returns the time of the latest block that the member has observed, or 0.
@@ -26,7 +26,7 @@ impl SettlementState for MemberState {
         self.cut()
     }
 
-    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>] {
+    fn get_locks(&self, payer: AccountId) -> &[Arc<Batch>] {
         &self.get_locked_chain(payer).batches
     }
 
@@ -42,13 +42,13 @@ impl SettlementState for MemberState {
 /// Returns the part of the cut that is ahead of `view`, if there is one. The ledger merges all of
 /// it or nothing, so it leaves out the `unsettleable_payers`.
 pub fn create_checkpoint(
-    committee: &Committee,
+    membership: &Membership,
     state: &impl SettlementState,
     view: &LedgerView,
     unsettleable_payers: &MemberSet,
 ) -> Option<Transaction> {
     let cut = state.cut();
-    let entries: Vec<_> = (committee.members())
+    let entries: Vec<_> = (membership.registry.accounts())
         .filter(|&payer| cut.get_index(payer) > view.get_account(payer).accepted_index)
         .filter(|&payer| !unsettleable_payers.contains(payer))
         .filter_map(|payer| cut.get_entry(payer))
@@ -59,11 +59,11 @@ pub fn create_checkpoint(
 /// Returns every head in `state`, for a restore of the ledger: the cut, and the heads that the ledger
 /// had accepted of unsettleable payers.
 pub(crate) fn create_whole_checkpoints(
-    committee: &Committee,
+    membership: &Membership,
     state: &MemberState,
 ) -> Vec<Transaction> {
     let cuts: [Vec<_>; 2] = [
-        committee.members().filter_map(|payer| state.cut().get_entry(payer)).collect(),
+        membership.registry.accounts().filter_map(|payer| state.cut().get_entry(payer)).collect(),
         state.accepted_heads().values().cloned().collect(),
     ];
     let cuts = cuts.into_iter().filter(|entries| !entries.is_empty());
@@ -84,7 +84,7 @@ pub fn create_lock_submission(
     state: &impl SettlementState,
     view: &LedgerView,
     heads: &LedgerHeads,
-    payer: MemberId,
+    payer: AccountId,
 ) -> Option<Transaction> {
     let (account, cut) = (view.get_account(payer), state.cut());
     let outflow_limit = account.seal.as_ref()?.outflow_limit;
@@ -105,7 +105,7 @@ pub(super) fn needs_checkpoint(
     state: &impl SettlementState,
     view: &LedgerView,
     heads: &LedgerHeads,
-    payer: MemberId,
+    payer: AccountId,
 ) -> bool {
     view.get_account(payer).seal.as_ref().is_some_and(|seal| {
         let last_lock = list_missing_locks(state, view, heads, payer).last();
@@ -120,7 +120,7 @@ pub(super) fn is_unfunded(
     state: &impl SettlementState,
     view: &LedgerView,
     heads: &LedgerHeads,
-    payer: MemberId,
+    payer: AccountId,
 ) -> bool {
     let (account, cut) = (view.get_account(payer), state.cut());
     let next_outflow = if cut.get_index(payer) > account.accepted_index {
@@ -140,7 +140,7 @@ fn list_missing_locks<'a>(
     state: &'a impl SettlementState,
     view: &LedgerView,
     heads: &LedgerHeads,
-    payer: MemberId,
+    payer: AccountId,
 ) -> &'a [Arc<Batch>] {
     let account = view.get_account(payer);
     let own_limit = account.compute_outflow_limit(state.cut().get_inflow(payer));

@@ -7,7 +7,7 @@ use kupari_protocol::message::{AggregationMessage, Bundle, ChainMessage};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::Transaction;
 use kupari_types::{
-    Batch, Certificate, Cut, CutEntry, Digest, Head, Header, MemberId, MemberSet, PaymentList,
+    AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, MemberSet, PaymentList,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -25,7 +25,7 @@ const MAX_PROPOSAL_COUNT: usize = 32;
 pub(crate) struct Adversary {
     pub observations: Observations,
     /// The adversary's own bundles with their aggregators, until it reveals their certificates.
-    proposals: Vec<(MemberId, Arc<Bundle>)>,
+    proposals: Vec<(AccountId, Arc<Bundle>)>,
     /// A bundle that the honest members cannot certify alone, until the ledger is shown it.
     ledger_only_bundle: Option<Arc<Bundle>>,
 }
@@ -35,7 +35,7 @@ impl Adversary {
         &mut self,
         message: &PeerMessage,
         owned: &MemberSet,
-        to: MemberId,
+        to: AccountId,
     ) {
         // A bundle reaches all of them, and is kept once.
         let is_first = matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
@@ -97,13 +97,13 @@ impl Simulation {
     }
 
     /// Gives the ledger a chain of `batches`, as the Byzantine member `sender`.
-    pub fn submit_locks(&mut self, sender: MemberId, batches: Vec<Arc<Batch>>) {
+    pub fn submit_locks(&mut self, sender: AccountId, batches: Vec<Arc<Batch>>) {
         let payer = batches[0].header().payer;
         self.submit_as_member(sender, Transaction::SubmitLocks { payer, head: None, batches });
     }
 
     /// Returns what `member` could spend if every certified payment were known.
-    pub fn get_balance(&self, member: MemberId) -> u64 {
+    pub fn get_balance(&self, member: AccountId) -> u64 {
         let (cut, account) = (self.checker.chains.cut(), self.ledger.view().get_account(member));
         let limit = account.compute_outflow_limit(cut.get_inflow(member));
         limit.saturating_sub(cut.get_outflow(member)) as u64
@@ -113,15 +113,15 @@ impl Simulation {
     pub fn sign_batch(&self, header: Header, payments: PaymentList) -> Arc<Batch> {
         assert!(!self.checker.is_honest(header.payer), "the adversary has no honest key");
         let signer = RecordingSigner::new(header.payer);
-        Arc::new(Batch::new(header.sign(&self.committee, signer.as_ref()), payments))
+        Arc::new(Batch::new(header.sign(&self.membership, signer.as_ref()), payments))
     }
 
     /// Signs the batch of `payer` that follows `cut`: a skip if `payments` is empty.
     pub fn create_batch(
         &mut self,
         cut: &Cut,
-        payer: MemberId,
-        payments: &[(MemberId, u64)],
+        payer: AccountId,
+        payments: &[(AccountId, u64)],
     ) -> Arc<Batch> {
         let list = PaymentList::new(payments.iter().copied());
         let header = match payments {
@@ -132,14 +132,14 @@ impl Simulation {
     }
 
     /// Pays `amount` to a random payee, who may be the payer itself.
-    fn create_random_batch(&mut self, payer: MemberId, amount: u64) -> Arc<Batch> {
+    fn create_random_batch(&mut self, payer: AccountId, amount: u64) -> Arc<Batch> {
         let cut = self.checker.chains.cut().clone();
         let payments = [(self.choose_member(), amount)];
         let is_skip = amount == 0 || cut.get_head(payer).is_none_or(|head| head.header().is_seal());
         self.create_batch(&cut, payer, if is_skip { &[] } else { &payments })
     }
 
-    fn equivocate(&mut self, payer: MemberId) -> &'static str {
+    fn equivocate(&mut self, payer: AccountId) -> &'static str {
         let amount = self.get_balance(payer);
         // A skip is not evidence, so with one as the conflicting header the payer is not slashed.
         for amount in [amount, if self.rng.random() { amount } else { 0 }] {
@@ -150,9 +150,9 @@ impl Simulation {
         "attack: equivocation"
     }
 
-    fn pay_for_ledger_only(&mut self, payer: MemberId) -> &'static str {
+    fn pay_for_ledger_only(&mut self, payer: AccountId) -> &'static str {
         let batch = self.create_random_batch(payer, self.get_balance(payer).min(AMOUNT_UNIT));
-        let endorser_count = self.committee.quorum_size() - self.checker.byzantine.len();
+        let endorser_count = self.membership.committee.quorum_size() - self.checker.byzantine.len();
         let honest_members: Vec<_> = self.iter_honest_members().collect();
         let endorsers: Vec<_> =
             honest_members.sample(&mut self.rng, endorser_count).copied().collect();
@@ -162,7 +162,7 @@ impl Simulation {
 
     /// Proposes `batch` to `endorsers`, and a skip at its index to every other honest member. Its
     /// certificate may then need Byzantine shares, and the two headers are no evidence.
-    pub fn split_locks(&mut self, batch: Arc<Batch>, endorsers: &[MemberId]) -> Arc<Bundle> {
+    pub fn split_locks(&mut self, batch: Arc<Batch>, endorsers: &[AccountId]) -> Arc<Bundle> {
         let payer = batch.header().payer;
         let others: Vec<_> =
             self.iter_honest_members().filter(|member| !endorsers.contains(member)).collect();
@@ -188,7 +188,7 @@ impl Simulation {
         true
     }
 
-    fn propose_seen_batches(&mut self, aggregator: MemberId) -> &'static str {
+    fn propose_seen_batches(&mut self, aggregator: AccountId) -> &'static str {
         let seen = &self.adversary.observations.batches;
         let window = *[4, 30, usize::MAX].choose(&mut self.rng).expect("three options");
         let recent = &seen[seen.len().saturating_sub(window)..];
@@ -204,11 +204,11 @@ impl Simulation {
 
     pub(super) fn propose_to_random_members(
         &mut self,
-        from: MemberId,
+        from: AccountId,
         batches: Vec<Arc<Batch>>,
         share: f64,
     ) {
-        let members = self.committee.members();
+        let members = self.membership.registry.accounts();
         let recipients: Vec<_> = members.filter(|_| self.rng.random_bool(share)).collect();
         let bundle = self.propose_bundle(from, batches, &recipients);
         if self.adversary.proposals.len() == MAX_PROPOSAL_COUNT {
@@ -220,8 +220,8 @@ impl Simulation {
     /// Sends `message` on the links of the Byzantine member `from`.
     pub fn send_as_member(
         &mut self,
-        from: MemberId,
-        recipients: &[MemberId],
+        from: AccountId,
+        recipients: &[AccountId],
         message: PeerMessage,
     ) {
         self.checker.observe_message(&message);
@@ -233,9 +233,9 @@ impl Simulation {
     /// Asks `recipients` to endorse `batches`.
     pub fn propose_bundle(
         &mut self,
-        aggregator: MemberId,
+        aggregator: AccountId,
         batches: Vec<Arc<Batch>>,
-        recipients: &[MemberId],
+        recipients: &[AccountId],
     ) -> Arc<Bundle> {
         let bundle = Arc::new(Bundle { batches });
         self.send_as_member(
@@ -249,15 +249,15 @@ impl Simulation {
     /// Adds the Byzantine shares to the honest ones, if the result passes the real verification.
     pub fn create_certificate(&self, bundle: &Bundle) -> Option<Arc<Certificate>> {
         let root = bundle.build_tree().root();
-        let message = Certificate::get_endorsed_message(&self.committee, &root);
+        let message = Certificate::get_endorsed_message(&self.membership, &root);
         let honest_endorsers = self.checker.get_honest_endorsers(&root);
         let signers: MemberSet =
             honest_endorsers.iter().chain(self.checker.byzantine.iter()).collect();
         let shares: Vec<_> =
             signers.iter().map(|signer| RecordingSigner::new(signer).endorse(&message)).collect();
-        let aggregate = self.committee.verifier().aggregate_endorsements(&shares)?;
+        let aggregate = self.membership.registry.verifier().aggregate_endorsements(&shares)?;
         let certificate = Certificate::new(root, signers, aggregate);
-        certificate.verify(&self.committee).is_ok().then(|| Arc::new(certificate))
+        certificate.verify(&self.membership).is_ok().then(|| Arc::new(certificate))
     }
 
     fn reveal_random_certificate(&mut self) {

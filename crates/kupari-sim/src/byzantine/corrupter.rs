@@ -11,7 +11,7 @@ use kupari_protocol::message::{
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
-use kupari_types::{Batch, Digest, MemberId, MemberSet, PaymentList};
+use kupari_types::{AccountId, Batch, Digest, MemberSet, PaymentList};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -58,7 +58,7 @@ impl Observations {
 /// Falsifies the messages of one Byzantine member.
 pub struct Corrupter<'a, R> {
     /// The member.
-    pub sender: MemberId,
+    pub sender: AccountId,
     /// What the member does.
     pub behaviors: &'a [Behavior],
     /// All Byzantine members.
@@ -241,7 +241,7 @@ impl<R: Rng> Corrupter<'_, R> {
             }
             PeerMessage::CatchUp(CatchUpMessage::LockReport(report)) => {
                 match rng.random_range(0..4) {
-                    0 => report.later_heads = vec![(MemberId(0), u64::MAX)],
+                    0 => report.later_heads = vec![(AccountId(0), u64::MAX)],
                     1 => report.later_heads.clear(),
                     2 => report.lock = None,
                     _ => {
@@ -272,6 +272,6 @@ impl<R: Rng> Corrupter<'_, R> {
 }
 
 /// Returns whether an aggregator with [`Behavior::Censor`] ignores `message`.
-pub fn is_censored(from: MemberId, message: &PeerMessage) -> bool {
+pub fn is_censored(from: AccountId, message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_))) && from.0 % 2 == 1
 }

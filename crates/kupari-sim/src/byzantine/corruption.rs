@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::LedgerView;
 
 use super::{Behavior, Corrupter, is_censored};
@@ -18,8 +18,8 @@ impl Simulation {
     /// Returns what `from` sends instead of `message`, and an additional delay.
     pub fn corrupt_message(
         &mut self,
-        from: MemberId,
-        to: MemberId,
+        from: AccountId,
+        to: AccountId,
         message: PeerMessage,
     ) -> Option<(PeerMessage, u64)> {
         self.adversary.observe_message(&message, &self.checker.byzantine, to);
@@ -41,11 +41,15 @@ impl Simulation {
     }
 
     /// Returns whether the aggregator `to` ignores `message`.
-    pub fn is_censored(&self, from: MemberId, to: MemberId, message: &PeerMessage) -> bool {
+    pub fn is_censored(&self, from: AccountId, to: AccountId, message: &PeerMessage) -> bool {
         is_censored(from, message) && self.has_behavior(to, Behavior::Censor)
     }
 
-    pub fn corrupt_ledger_view(&self, member: MemberId, view: &Arc<LedgerView>) -> Arc<LedgerView> {
+    pub fn corrupt_ledger_view(
+        &self,
+        member: AccountId,
+        view: &Arc<LedgerView>,
+    ) -> Arc<LedgerView> {
         let mut view = view.clone();
         if self.has_behavior(member, Behavior::IgnoreFunds) {
             let accounts = &mut Arc::make_mut(&mut view).accounts;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::ChainMessage;
 use kupari_types::ledger::Transaction;
-use kupari_types::{Batch, Digest, Header, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, Digest, Header, PaymentList};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -17,7 +17,7 @@ const MAX_WINDOW_LENGTH: usize = 3;
 
 impl Simulation {
     /// Proposes a chain of `payer` to some members, and with `has_fork` another to others.
-    pub(super) fn propose_window(&mut self, payer: MemberId, has_fork: bool) -> &'static str {
+    pub(super) fn propose_window(&mut self, payer: AccountId, has_fork: bool) -> &'static str {
         let mut window = Vec::new();
         for _ in 0..=usize::from(has_fork) {
             window.truncate(self.rng.random_range(0..MAX_WINDOW_LENGTH));
@@ -32,7 +32,7 @@ impl Simulation {
     }
 
     /// Returns a valid batch of any kind above `ancestors`. It names an old, new or future block.
-    fn create_random_child(&mut self, payer: MemberId, ancestors: &[Arc<Batch>]) -> Arc<Batch> {
+    fn create_random_child(&mut self, payer: AccountId, ancestors: &[Arc<Batch>]) -> Arc<Batch> {
         let cut = self.checker.chains.cut().clone();
         let tip = cut.get_tip(payer).append_checked(ancestors.iter().map(Arc::as_ref));
         let (mut header, mut payments) = (tip.create_empty_header(), PaymentList::default());
@@ -40,8 +40,10 @@ impl Simulation {
             header = tip.create_skip_header(self.rng.random_range(0..8), self.rng.random());
         } else if self.rng.random_bool(0.8) {
             let payee = Some(self.choose_member()).filter(|&payee| payee != payer);
-            payments =
-                PaymentList::new([(payee.unwrap_or(self.committee.ledger_payee()), AMOUNT_UNIT)]);
+            payments = PaymentList::new([(
+                payee.unwrap_or(self.membership.config.ledger_payee()),
+                AMOUNT_UNIT,
+            )]);
             header = tip.create_payment_header(&payments, Digest::default()).expect("valid totals");
         }
         let height = self.ledger.view().height;
@@ -53,7 +55,7 @@ impl Simulation {
     }
 
     /// Ends seals with as few honest reports as possible, and with any header that was ever signed.
-    pub(super) fn abuse_seals(&mut self, member: MemberId, requests_seal: bool) -> &'static str {
+    pub(super) fn abuse_seals(&mut self, member: AccountId, requests_seal: bool) -> &'static str {
         let view = self.ledger.view().clone();
         if requests_seal {
             let generation = view.get_account(member).generation;
@@ -64,8 +66,9 @@ impl Simulation {
             PeerMessage::Chain(ChainMessage::NameBlock { height: view.height.saturating_sub(1) });
         self.send_as_member(member, &recipients, request);
         let sealed: Vec<_> = self
-            .committee
-            .members()
+            .membership
+            .registry
+            .accounts()
             .filter(|&payer| view.get_account(payer).seal.is_some())
             .collect();
         let Some(&payer) = sealed.choose(&mut self.rng) else { return "attack: block request" };

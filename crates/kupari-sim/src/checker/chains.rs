@@ -6,13 +6,13 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::ledger::LedgerView;
 use kupari_types::{
-    Batch, Certificate, Committee, Cut, CutEntry, Digest, Head, Header, MemberId, MerkleTree,
+    AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, Membership, MerkleTree,
 };
 
 use crate::report::{Outcome, require, violation};
 
 pub(crate) struct Chains {
-    committee: Arc<Committee>,
+    membership: Arc<Membership>,
     /// Its certificates are placeholders.
     cut: Cut,
     /// By payer and index. An index has two only if a seal has replaced a skip.
@@ -22,20 +22,20 @@ pub(crate) struct Chains {
     /// By header digest: the head and totals after each certified header.
     entries: HashMap<Digest, CutEntry>,
     /// By payer and sequence number: the payee and the amount.
-    payments: Vec<BTreeMap<u64, (MemberId, u64)>>,
+    payments: Vec<BTreeMap<u64, (AccountId, u64)>>,
     /// By honest payer and amount: the sequence numbers. A client never uses an amount twice.
-    sequences: HashMap<(MemberId, u64), Vec<u64>>,
+    sequences: HashMap<(AccountId, u64), Vec<u64>>,
 }
 
 impl Chains {
-    pub fn new(committee: &Arc<Committee>) -> Self {
+    pub fn new(membership: &Arc<Membership>) -> Self {
         Self {
-            committee: committee.clone(),
-            cut: Cut::new(committee),
-            headers: vec![BTreeMap::new(); committee.member_count()],
+            membership: membership.clone(),
+            cut: Cut::new(membership),
+            headers: vec![BTreeMap::new(); membership.registry.account_count()],
             batches: HashMap::new(),
             entries: HashMap::new(),
-            payments: vec![BTreeMap::new(); committee.member_count()],
+            payments: vec![BTreeMap::new(); membership.registry.account_count()],
             sequences: HashMap::new(),
         }
     }
@@ -44,12 +44,12 @@ impl Chains {
         &self.cut
     }
 
-    pub fn get_payments(&self, payer: MemberId) -> &BTreeMap<u64, (MemberId, u64)> {
+    pub fn get_payments(&self, payer: AccountId) -> &BTreeMap<u64, (AccountId, u64)> {
         &self.payments[payer.index()]
     }
 
     /// Returns where the honest `payer` has paid `amount`.
-    pub fn get_sequences(&self, payer: MemberId, amount: u64) -> &[u64] {
+    pub fn get_sequences(&self, payer: AccountId, amount: u64) -> &[u64] {
         self.sequences.get(&(payer, amount)).map_or(&[], Vec::as_slice)
     }
 
@@ -61,7 +61,7 @@ impl Chains {
     }
 
     /// Iterates over the certified indexes of `payer`.
-    pub fn iter_indexes(&self, payer: MemberId) -> impl DoubleEndedIterator<Item = u64> {
+    pub fn iter_indexes(&self, payer: AccountId) -> impl DoubleEndedIterator<Item = u64> {
         self.headers[payer.index()].keys().copied()
     }
 
@@ -94,7 +94,7 @@ impl Chains {
             "quorums endorsed two chains of payer {payer} at index {index}"
         );
         for digest in digests {
-            let batch = extend_cut(&self.committee, &mut self.cut, &self.batches[&digest])?;
+            let batch = extend_cut(&self.membership, &mut self.cut, &self.batches[&digest])?;
             self.entries.extend(self.cut.get_entry(payer).map(|entry| (digest, entry)));
             self.add_batch(&batch, is_honest)?;
         }
@@ -109,7 +109,7 @@ impl Chains {
             return Ok(());
         }
         let (root, digests) = self.list_uncertified(seal.previous);
-        let mut cut = Cut::new(&self.committee);
+        let mut cut = Cut::new(&self.membership);
         self.entries.get(&root).into_iter().for_each(|entry| _ = cut.merge_entry(entry));
         let mut dropped = self.headers[payer.index()]
             .range(cut.get_index(payer) + 1..)
@@ -118,7 +118,7 @@ impl Chains {
             return Err(violation!(ConflictingCertificates, "a seal dropped {header:?}"));
         }
         for digest in digests {
-            let batch = extend_cut(&self.committee, &mut cut, &self.batches[&digest])?;
+            let batch = extend_cut(&self.membership, &mut cut, &self.batches[&digest])?;
             self.entries.extend(cut.get_entry(payer).map(|entry| (digest, entry)));
             self.add_batch(&batch, is_honest)?;
         }
@@ -177,7 +177,7 @@ impl Chains {
     }
 
     /// Checks that the ledger can still pay everything that `member` has had certified.
-    pub(super) fn check_solvency(&self, member: MemberId, ledger: &LedgerView) -> Outcome {
+    pub(super) fn check_solvency(&self, member: AccountId, ledger: &LedgerView) -> Outcome {
         let account = ledger.get_account(member);
         let (inflow, outflow) = (self.cut.get_inflow(member), self.cut.get_outflow(member));
         require!(
@@ -192,7 +192,7 @@ impl Chains {
 
     /// Checks that the `cut` of `owner` has only certified heads and is solvent by itself.
     pub(super) fn check_cut(&self, cut: &Cut, ledger: &LedgerView, owner: &str) -> Outcome {
-        for payer in self.committee.members() {
+        for payer in self.membership.registry.accounts() {
             let Some(head) = cut.get_head(payer) else { continue };
             require!(
                 self.is_certified(head.header()),
@@ -212,7 +212,7 @@ impl Chains {
 
     /// Returns each payee's inflow and outflow over the payments that `ledger` calls settled.
     pub(super) fn compute_settled_flows(&self, ledger: &LedgerView) -> Vec<(u128, u128)> {
-        let mut flows = vec![(0, 0); self.committee.member_count() + 1];
+        let mut flows = vec![(0, 0); self.membership.registry.account_count() + 1];
         for (payer_index, account) in ledger.accounts.iter().enumerate() {
             let settled = self.payments[payer_index].range(..account.settled_next_sequence);
             for (_, &(payee, amount)) in settled {
@@ -226,12 +226,12 @@ impl Chains {
 
 /// Applies the one of `variants` that is signed and extends `cut`, with a placeholder certificate.
 fn extend_cut(
-    committee: &Committee,
+    membership: &Membership,
     cut: &mut Cut,
     variants: &[Arc<Batch>],
 ) -> Outcome<Arc<Batch>> {
     let is_valid = |batch: &&Arc<Batch>| {
-        cut.check_extension(batch).is_ok() && batch.signed().verify(committee)
+        cut.check_extension(batch).is_ok() && batch.signed().verify(membership)
     };
     let batch = variants.iter().find(is_valid).ok_or_else(|| {
         violation!(UncertifiedPayment, "an invalid batch is certified: {:?}", variants[0].header())

@@ -55,7 +55,7 @@ impl Simulation {
                 .flat_map(move |sibling| sibling.disk.iter_headers(member, index))
         });
         headers.find(|header| {
-            Header::get_signed_message(&self.committee, &header.compute_digest()) == *message
+            Header::get_signed_message(&self.membership, &header.compute_digest()) == *message
         })
     }
 
@@ -69,13 +69,13 @@ impl Simulation {
         let required_count = if is_sole_writer { 1 } else { hosts.clone().count() / 2 + 1 };
         // The log has a built header whole. A lock omits some fields, but has the payer's signature.
         let signed =
-            header.clone().sign(&self.committee, RecordingSigner::new(header.payer).as_ref());
+            header.clone().sign(&self.membership, RecordingSigner::new(header.payer).as_ref());
         let patterns = [&encode(header)[..], &signed.signature.0];
         // A lost disk may have acknowledged the record before.
         let has_header = |host: &&Host| host.has_lost_writes || host.disk.contains_any(&patterns);
         let has_passed_header = |host: &&Host| {
             let state =
-                MemberState::from_stored_log(&self.committee, member, &host.disk.durable.log);
+                MemberState::from_stored_log(&self.membership, member, &host.disk.durable.log);
             state.is_ok_and(|state| state.cut().get_index(header.payer) >= header.index)
         };
         require!(
@@ -139,17 +139,21 @@ impl Simulation {
         if !self.checker.is_honest(*member) {
             return Ok(());
         }
-        let state = MemberState::from_stored_log(&self.committee, *member, &disk.durable.log)
+        let state = MemberState::from_stored_log(&self.membership, *member, &disk.durable.log)
             .map_err(|error| violation!(LoneSettlement, "unreadable log of {member}: {error}"))?;
-        let entries =
-            self.committee.members().filter_map(|payer| state.cut().get_entry(payer)).collect();
+        let entries = self
+            .membership
+            .registry
+            .accounts()
+            .filter_map(|payer| state.cut().get_entry(payer))
+            .collect();
         let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
         let signed = self.sign_transaction(*member, checkpoint);
-        let transaction = AuthenticatedTransaction::new(&self.committee, signed)
+        let transaction = AuthenticatedTransaction::new(&self.membership, signed)
             .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))?;
         let contract_state = self.ledger.server.contract().state().clone();
         let mut contract = Contract::from_state(
-            self.committee.clone(),
+            self.membership.clone(),
             get_ledger_keys(),
             contract_state,
             Vec::new(),

@@ -1,30 +1,30 @@
 //! Keeps rollbacks within the fault model of `docs/architecture.md`.
 
 use kupari_protocol::MemberState;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::Checker;
 
 impl Checker {
     /// Returns whether `member` is honest and does not count toward f.
-    pub fn is_voting(&self, member: MemberId) -> bool {
+    pub fn is_voting(&self, member: AccountId) -> bool {
         self.is_honest(member) && !self.unrecovered.contains_key(&member)
     }
 
-    pub fn get_rollback_count(&self, member: MemberId) -> u32 {
+    pub fn get_rollback_count(&self, member: AccountId) -> u32 {
         self.rollback_counts[member.index()]
     }
 
     /// Returns whether `member` is honest, and has kept every write that it acknowledged after its
     /// first `rollback_count` rollbacks.
-    pub fn is_intact_since(&self, member: MemberId, rollback_count: u32) -> bool {
+    pub fn is_intact_since(&self, member: AccountId, rollback_count: u32) -> bool {
         self.is_honest(member) && self.get_rollback_count(member) == rollback_count
     }
 
     /// Counts `member` toward f until it has recovered. Returns `false` instead if that would
     /// exceed f, or if some certificate could lose the last of its honest endorsers' locks, which a
     /// seal without a quorum needs.
-    pub fn permit_rollback(&mut self, member: MemberId) -> bool {
+    pub fn permit_rollback(&mut self, member: AccountId) -> bool {
         let byzantine_count = self.byzantine.len();
         if self.is_voting(member)
             && byzantine_count + self.unrecovered.len() >= self.fault_tolerance
@@ -39,7 +39,7 @@ impl Checker {
 
     /// Notes a rollback of `member`, whatever the number of faulty members. Safety must still hold
     /// if the member finds the rollback.
-    pub fn note_rollback(&mut self, member: MemberId) {
+    pub fn note_rollback(&mut self, member: AccountId) {
         if self.is_honest(member) {
             self.rolled_back.insert(member);
             self.rollback_counts[member.index()] += 1;
@@ -49,7 +49,7 @@ impl Checker {
 
     /// Stops counting `member` toward f if its committed `state` shows that it has found its
     /// rollback, and votes on every honest payer again.
-    pub(super) fn check_recovery(&mut self, member: MemberId, state: &MemberState) {
+    pub(super) fn check_recovery(&mut self, member: AccountId, state: &MemberState) {
         let has_found = |&height: &u64| state.get_abstention_height() >= Some(height);
         if self.unrecovered.get(&member).is_some_and(has_found)
             && !self.equivocators.contains(member)

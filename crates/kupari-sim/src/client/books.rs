@@ -42,8 +42,10 @@ impl Simulation {
             books.change_totals[change.kind as usize] = change.total;
         }
         if let EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) = event {
-            let (genesis, account) =
-                (&self.committee.genesis().members[member.index()], statement.closing.account);
+            let (genesis, account) = (
+                &self.membership.config.genesis().members[member.index()],
+                statement.closing.account,
+            );
             let deposited = account.deposited - u128::from(genesis.deposit_minor);
             let totals = [
                 deposited,
@@ -83,8 +85,8 @@ impl Simulation {
     }
 
     pub(super) fn check_balance(&mut self, group: GroupId, balance: &Balance) -> Outcome {
-        let deposit =
-            self.committee.genesis().members[self.groups[group].member.index()].deposit_minor;
+        let deposit = self.membership.config.genesis().members[self.groups[group].member.index()]
+            .deposit_minor;
         let sum = balance.saved.cast_signed() - balance.unreported - i128::from(deposit);
         self.check_sum_at(group, balance.cursor, sum)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::api::{AccountChangeKind, Event, EventBody, PaymentStatus};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::Call;
 use crate::report::{Outcome, require};
@@ -13,7 +13,7 @@ use crate::simulation::{GroupId, Simulation};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TotalKey {
     /// A payer and a payee.
-    Pair(MemberId, MemberId),
+    Pair(AccountId, AccountId),
     Account(AccountChangeKind),
 }
 
@@ -44,7 +44,7 @@ impl Consumer {
 }
 
 /// Returns the key, the amount and the total of an `event` of `member` that moves money.
-fn find_total(member: MemberId, event: &Event) -> Option<(TotalKey, u128, u128)> {
+fn find_total(member: AccountId, event: &Event) -> Option<(TotalKey, u128, u128)> {
     let (payer, payee, amount) = match &event.body {
         EventBody::Received { payer, amount, .. } => (*payer, member, *amount),
         EventBody::Missing(range) => (range.counterparty, member, range.amount),

@@ -6,7 +6,7 @@ use kupari_protocol::api::{
     BalanceCrossing, Event, EventBody, EventStart, Failure, FeedRequest, PaymentStatus, Request,
     RequestError, Response,
 };
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -24,7 +24,7 @@ pub(crate) struct Feed {
     /// The member's rollbacks before the latest call that confirmed all of `events`.
     rollback_count: u32,
     /// By payer.
-    received: BTreeMap<MemberId, Received>,
+    received: BTreeMap<AccountId, Received>,
     /// By the index of the client's payment.
     final_statuses: BTreeMap<usize, PaymentStatus>,
     is_balance_low: bool,
@@ -53,12 +53,12 @@ impl Feed {
         &self.events
     }
 
-    pub fn get_received_total(&self, payer: MemberId) -> u64 {
+    pub fn get_received_total(&self, payer: AccountId) -> u64 {
         self.received.get(&payer).map_or(0, |received| received.total)
     }
 
     /// Returns how many payments of `payer` the feed has reported without their details so far.
-    pub fn count_undetailed(&self, payer: MemberId) -> usize {
+    pub fn count_undetailed(&self, payer: AccountId) -> usize {
         self.received.get(&payer).map_or(0, |received| received.undetailed.len())
     }
 
@@ -308,7 +308,7 @@ impl Simulation {
     fn advance_feed(
         &mut self,
         group: GroupId,
-        payer: MemberId,
+        payer: AccountId,
         last_sequence: u64,
         amount: u64,
     ) -> &mut Received {

@@ -6,7 +6,7 @@ use kupari_protocol::api::{
     Failure, FundsPolicy, HoldReason, PaymentError, PaymentRequest, PaymentStatus, PaymentView,
     RequestError, Response, WaitingOn,
 };
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::AccountStatus;
 
 use super::Call;
@@ -103,7 +103,7 @@ impl TrackedPayment {
 
 impl Simulation {
     /// Returns whether a seal may have omitted a payment of `member` with `status`.
-    fn may_be_omitted(&self, member: MemberId, status: Option<PaymentStatus>) -> bool {
+    fn may_be_omitted(&self, member: AccountId, status: Option<PaymentStatus>) -> bool {
         let Some(PaymentStatus::Pending { sequence }) = status else { return false };
         let generation = self.ledger.view().get_account(member).generation;
         self.checker.has_signed_before_generation(member, sequence, generation)

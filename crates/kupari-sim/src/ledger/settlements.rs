@@ -6,7 +6,7 @@ use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_protocol::Input;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{SettledPair, Settlement, SettlementList};
-use kupari_types::{Committee, Cut, MemberId, Totals};
+use kupari_types::{AccountId, Cut, Membership, Totals};
 use rand::RngExt;
 
 use super::MAX_DELAY_MS;
@@ -24,7 +24,7 @@ pub(crate) struct Settlements {
 impl Settlements {
     pub(super) fn record_block(
         &mut self,
-        committee: &Committee,
+        membership: &Membership,
         executed: &ExecutedBlock,
         accepted: &Cut,
     ) {
@@ -33,13 +33,13 @@ impl Settlements {
                 |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
             self.chains.insert(
                 executed.view.checkpoint_height,
-                committee.members().map(get_chain).collect(),
+                membership.registry.accounts().map(get_chain).collect(),
             );
         }
         self.matured_cuts.extend(executed.matured.clone().map(|cut| (cut.block.number, cut)));
     }
 
-    pub fn get_settlement(&self, member: MemberId, number: u64) -> Option<Settlement> {
+    pub fn get_settlement(&self, member: AccountId, number: u64) -> Option<Settlement> {
         let MaturedCut { block, accounts } = self.matured_cuts.get(&number)?;
         let pairs = SettledPair::list_from_chains(&self.chains[&block.checkpoint_height], member);
         Some(Settlement { block: *block, account: accounts[member.index()], pairs })
@@ -53,7 +53,7 @@ impl Simulation {
         {
             let numbers = (1..=query.last).rev().take(query.limit as usize);
             let get_settlement =
-                |number| self.ledger.settlements.get_settlement(MemberId(query.member), number);
+                |number| self.ledger.settlements.get_settlement(query.member, number);
             let list =
                 SettlementList { query, settlements: numbers.filter_map(get_settlement).collect() };
             let event = Event::Deliver(process, Input::Settlements(list).into());

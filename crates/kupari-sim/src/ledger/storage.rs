@@ -76,12 +76,13 @@ impl Simulation {
         storage.refill_copies().expect("one lost copy is refilled");
         let (transfers, state) =
             decode(storage.primary.store().state()).expect("the first block precedes every fault");
-        let committee = self.committee.clone();
-        let contract = Contract::from_state(committee.clone(), get_ledger_keys(), state, transfers);
+        let membership = self.membership.clone();
+        let contract =
+            Contract::from_state(membership.clone(), get_ledger_keys(), state, transfers);
         assert!(
             contract.create_view() == **self.ledger.view(),
             "the ledger lost a published block"
         );
-        self.ledger.server = MemoryLedger::from_contract(committee, contract);
+        self.ledger.server = MemoryLedger::from_contract(membership, contract);
     }
 }

@@ -30,7 +30,7 @@ pub struct LoadOptions {
     pub rate: u64,
     /// The simulated seconds of load.
     #[arg(long, default_value_t = 40)]
-    pub seconds: u16,
+    pub seconds: u32,
     /// Offers 10 times the rate for 2 s of every 20 s.
     #[arg(long)]
     pub bursts: bool,

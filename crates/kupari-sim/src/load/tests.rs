@@ -93,7 +93,7 @@ fn member_whose_near_peers_all_lie_and_withhold_keeps_paying_and_receiving() {
         simulation.rewriter = Some(Box::new(move |from, _, message| match message {
             _ if !(1..=10).contains(&from) => Some(message),
             PeerMessage::Aggregation(AggregationMessage::Shard(_)) => {
-                Some(PeerMessage::Chain(ChainMessage::Announce(vec![(MemberId(0), u64::MAX)])))
+                Some(PeerMessage::Chain(ChainMessage::Announce(vec![(AccountId(0), u64::MAX)])))
             }
             PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => None,
             PeerMessage::CatchUp(CatchUpMessage::CutReply(_)) => (!is_silent)

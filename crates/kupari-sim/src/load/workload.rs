@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use kupari_protocol::api::PaymentRequest;
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{AccountId, Remittance};
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -70,7 +70,7 @@ impl Workload {
             let id = format!("{:016}", self.payments.len());
             requests.entry(payer).or_default().push(PaymentRequest {
                 remittance: Remittance::new(id.clone(), id),
-                payee: MemberId(payee as u16),
+                payee: AccountId(payee as u32),
                 amount: self.rng.random_range(100..8_000),
                 options: Default::default(),
             });

@@ -1,7 +1,7 @@
 //! Progress while as many members and nodes stay down as the design tolerates.
 
 use kupari_protocol::api::PaymentStatus;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::PROGRESS_TIMEOUT_MS;
@@ -47,8 +47,8 @@ impl Simulation {
         self.hosts[host].is_stopped = true;
     }
 
-    fn pay_from_each(&mut self, payers: &[MemberId]) -> Outcome {
-        let payee = self.committee.ledger_payee();
+    fn pay_from_each(&mut self, payers: &[AccountId]) -> Outcome {
+        let payee = self.membership.config.ledger_payee();
         // A member that was rolled back may still need its ids from a stopped payee.
         let payers: Vec<_> =
             payers.iter().filter(|&&payer| self.checker.is_intact(payer)).collect();

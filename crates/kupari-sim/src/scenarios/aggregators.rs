@@ -5,17 +5,17 @@ use std::rc::Rc;
 
 use kupari_protocol::message::{AggregationMessage, CatchUpMessage};
 use kupari_protocol::{PeerMessage, rank_aggregators};
-use kupari_types::{Batch, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, PaymentList};
 
 use super::{BYZANTINE, create_config, start_network};
 use crate::byzantine::Behavior;
 use crate::faults::FaultKind;
 use crate::report::Outcome;
-use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
+use crate::simulation::{START_UNIX_MS, Simulation, create_membership};
 
 #[test]
 fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
-    let (payer, payee) = (MemberId(1), MemberId(2));
+    let (payer, payee) = (AccountId(1), AccountId(2));
     for (recent_bytes, is_endorsed_again) in [(1 << 20, true), (0, false)] {
         let mut config = create_config(4, 1);
         config.tuning.recent_bytes = recent_bytes;
@@ -83,7 +83,7 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
 
 #[test]
 fn locked_header_with_other_payments_does_not_get_an_honest_aggregator_banned() -> Outcome {
-    let aggregator = MemberId(1);
+    let aggregator = AccountId(1);
     let mut simulation = start_network(create_config(4, 1))?;
     simulation.certify_publicly(&[])?;
     let locked = simulation.propose_next_batch(&[(aggregator, 5)], &[aggregator])?;
@@ -103,8 +103,8 @@ fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_byzanti
     let mut config = create_config(19, 0);
     // The ranking never rotates.
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
-    let committee = create_committee(&config);
-    let ranking = rank_aggregators(&committee);
+    let membership = create_membership(&config);
+    let ranking = rank_aggregators(&membership);
     let (first_four, flooders) = (
         [Behavior::Silence, Behavior::Stall, Behavior::Censor, Behavior::Withhold],
         [Behavior::Flood; 2],
@@ -135,8 +135,8 @@ fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_byzanti
 fn list_aggregators_under_load(
     simulation: &mut Simulation,
     duration_ms: u64,
-    is_lost: fn(MemberId) -> bool,
-) -> Outcome<Vec<MemberId>> {
+    is_lost: fn(AccountId) -> bool,
+) -> Outcome<Vec<AccountId>> {
     let aggregators = Rc::new(RefCell::new(Vec::new()));
     let senders = aggregators.clone();
     simulation.set_filter(move |from, _, message| {
@@ -148,7 +148,7 @@ fn list_aggregators_under_load(
     });
     for _ in 0..duration_ms / 50 {
         for group in 0..simulation.config.members.len() {
-            let payee = MemberId(group as u16 ^ 1);
+            let payee = AccountId(group as u32 ^ 1);
             let index = simulation.groups[group].client.add_payment(payee, 1);
             simulation.submit_payments(group, &[index]);
         }
@@ -185,13 +185,13 @@ fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Ou
     list_aggregators_under_load(&mut simulation, 600, |payer| payer.0 % 2 == 1)?;
     list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
     let aggregators = list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
-    assert_eq!(aggregators, rank_aggregators(&simulation.committee)[..1]);
+    assert_eq!(aggregators, rank_aggregators(&simulation.membership)[..1]);
     simulation.finish()
 }
 
 #[test]
 fn proven_double_spender_aborts_no_shared_bundle() -> Outcome {
-    assert_batch_with_conflicting_header_is_bundled_apart(&[(MemberId(1), 2)])
+    assert_batch_with_conflicting_header_is_bundled_apart(&[(AccountId(1), 2)])
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn batch_whose_conflicting_header_is_a_skip_aborts_no_shared_bundle() -> Outcome
 
 /// The aggregator locks one batch of [`BYZANTINE`], and the others lock one with `conflicting header_payments`.
 fn assert_batch_with_conflicting_header_is_bundled_apart(
-    conflicting_payments: &[(MemberId, u64)],
+    conflicting_payments: &[(AccountId, u64)],
 ) -> Outcome {
     let mut config = create_config(10, 1);
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
@@ -209,7 +209,7 @@ fn assert_batch_with_conflicting_header_is_bundled_apart(
     config.parameters.block_interval_ms = 10_000;
     let mut simulation = start_network(config)?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
-    let aggregator = rank_aggregators(&simulation.committee)[0];
+    let aggregator = rank_aggregators(&simulation.membership)[0];
     simulation.certify_publicly(&[])?;
     let first = simulation.propose_next_batch(&[(aggregator, 1)], &[aggregator])?;
     simulation.propose_next_batch(conflicting_payments, &honest_members)?;
@@ -250,7 +250,7 @@ fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
         config.parameters.settlement_interval_ms = 2 * START_UNIX_MS;
         config.members.iter_mut().for_each(|member| member.node_count = 1);
         let mut simulation = start_network(config)?;
-        let mut payers = rank_aggregators(&simulation.committee);
+        let mut payers = rank_aggregators(&simulation.membership);
         payers.retain(|&payer| simulation.iter_honest_members().any(|member| member == payer));
         let opening = simulation.propose_next_batch(&[], &payers)?;
         simulation.reveal_certificate(&opening, &payers)?;
@@ -292,7 +292,7 @@ fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
 #[test]
 fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
-    let ranking = rank_aggregators(&simulation.committee);
+    let ranking = rank_aggregators(&simulation.membership);
     let (censor, payer, ignored_count) = (ranking[0], ranking[5], Rc::new(Cell::new(0)));
     let count = ignored_count.clone();
     simulation.set_filter(move |from, to, message| {
@@ -314,7 +314,7 @@ fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
 #[test]
 fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
     let mut simulation = start_single_node_network(20, 1_000)?;
-    let ranking = rank_aggregators(&simulation.committee);
+    let ranking = rank_aggregators(&simulation.membership);
     let turn = ((START_UNIX_MS + simulation.queue.now_ms()) / 1_000) as usize;
     let next_members = Vec::from_iter(ranking.iter().copied().cycle().skip(turn % 20).take(7));
     let (silent, payer) = (next_members[5], next_members[6]);
@@ -339,7 +339,7 @@ fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
 #[test]
 fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
-    let ranking = rank_aggregators(&simulation.committee);
+    let ranking = rank_aggregators(&simulation.membership);
     let (silent_members, aggregators) = (ranking[..3].to_vec(), Rc::new(RefCell::new(Vec::new())));
     let senders = aggregators.clone();
     simulation.set_filter(move |from, to, message| {

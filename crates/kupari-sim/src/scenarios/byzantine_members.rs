@@ -3,17 +3,17 @@
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{CutEntry, Head, Header, MemberId, PaymentList, SignedHeader, Totals};
+use kupari_types::{AccountId, CutEntry, Head, Header, PaymentList, SignedHeader, Totals};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::Config;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYEE: MemberId = MemberId(1);
+const PAYEE: AccountId = AccountId(1);
 /// With the Byzantine member, a quorum of four members.
-const ENDORSERS: [MemberId; 2] = [MemberId(2), MemberId(3)];
-const HONEST_MEMBERS: [MemberId; 3] = [PAYEE, ENDORSERS[0], ENDORSERS[1]];
+const ENDORSERS: [AccountId; 2] = [AccountId(2), AccountId(3)];
+const HONEST_MEMBERS: [AccountId; 3] = [PAYEE, ENDORSERS[0], ENDORSERS[1]];
 const AMOUNT: u64 = 700;
 
 /// Keeps endorsers from finishing their locks, so that a hidden certificate stays the only one.
@@ -183,7 +183,7 @@ fn sign_header(simulation: &Simulation, header: Header) -> SignedHeader {
 #[test]
 fn closing_payer_cannot_move_a_total_to_an_accomplice() -> Outcome {
     run_closing_attack(start_with_earlier_payment()?, AMOUNT, |simulation, hidden| {
-        let mut totals = Totals::new(&simulation.committee);
+        let mut totals = Totals::new(&simulation.membership);
         totals.add(ENDORSERS[0], 5 + AMOUNT).unwrap();
         sign_header(simulation, Header { totals_digest: totals.compute_digest(), ..hidden })
     })

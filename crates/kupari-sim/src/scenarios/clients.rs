@@ -3,12 +3,12 @@
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions};
 use kupari_protocol::message::{Direction, FeedMessage, ReceiptPage, ReceiptQuery};
-use kupari_types::{Head, MemberId, Receipt};
+use kupari_types::{AccountId, Head, Receipt};
 
 use super::{BYZANTINE, create_config, start_network};
 use crate::report::Outcome;
 
-const MEMBER: MemberId = MemberId(1);
+const MEMBER: AccountId = AccountId(1);
 
 /// The leader dies at each step of a payment. Its successor cannot commit for a while, and the
 /// client retries all that time.
@@ -17,11 +17,11 @@ fn retry_during_failover_finishes_once() -> Outcome {
     let (funded_units, unfunded_units) = (1, 5_000);
     // One of the two payers may be the aggregator, whose round then ends with its leader.
     for (payer, unit_count) in [(1, funded_units), (2, funded_units), (1, unfunded_units)] {
-        let payer = MemberId(payer);
+        let payer = AccountId(payer);
         for crash_delay_ms in 1..40 {
             let mut simulation = start_network(create_config(4, 0))?;
             let client = &mut simulation.groups[payer.index()].client;
-            let index = client.add_payment(MemberId(3), unit_count);
+            let index = client.add_payment(AccountId(3), unit_count);
             let on_insufficient_funds = FundsPolicy::Refuse;
             client.payments[index].request.options =
                 PaymentOptions { on_insufficient_funds, ..PaymentOptions::default() }.into();
@@ -45,7 +45,7 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
     let mut simulation = start_network(config)?;
     simulation.certify_publicly(&[])?;
     simulation.crash_member(MEMBER);
-    let endorsers = [MemberId(2), MemberId(3)];
+    let endorsers = [AccountId(2), AccountId(3)];
     let mut receipts = Vec::new();
     for amount in [5, 7] {
         let bundle = simulation.propose_next_batch(&[(MEMBER, amount)], &endorsers)?;
@@ -77,7 +77,7 @@ fn cursor_inside_an_entry_that_a_restore_replaced_is_rejected() -> Outcome {
     let mut simulation = start_network(config)?;
     let host = simulation.get_hosts(MEMBER)[0];
     let backup = simulation.hosts[host].disk.durable.clone();
-    let [first_payer, second_payer] = [MemberId(3), MemberId(2)];
+    let [first_payer, second_payer] = [AccountId(3), AccountId(2)];
     simulation.pay_and_wait(first_payer, MEMBER)?;
     simulation.run_for(2_000)?;
     simulation.crash_process(host);
@@ -96,7 +96,7 @@ fn cursor_inside_an_entry_that_a_restore_replaced_is_rejected() -> Outcome {
 /// The batch that follows the last full page has waited for longer than the details timeout.
 #[test]
 fn slow_catch_up_keeps_the_reference_of_a_batch_that_waits_behind_it() -> Outcome {
-    const PAYER: MemberId = MemberId(2);
+    const PAYER: AccountId = AccountId(2);
     const TWO_PAGES: usize = 32;
     let mut config = create_config(4, 0);
     config.tuning.recent_bytes = 0;
@@ -135,7 +135,7 @@ fn id_that_is_repeated_every_millisecond_at_a_stalling_leader_is_paid_once() -> 
     let mut simulation = start_network(config)?;
     // A payer that is also the aggregator cannot get a certificate while it is stalled.
     for payer in [1, 2].repeat(40) {
-        let index = simulation.groups[payer].client.add_payment(MemberId(3), 1);
+        let index = simulation.groups[payer].client.add_payment(AccountId(3), 1);
         for _ in 0..150 {
             simulation.submit_payments(payer, &[index]);
             simulation.run_for(1)?;

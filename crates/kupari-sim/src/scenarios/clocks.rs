@@ -8,7 +8,7 @@ use kupari_protocol::api::{
     DEFAULT_EXPIRY_MS, EventBody, Failure, FundsPolicy, PaymentOptions, PaymentStatus,
 };
 use kupari_protocol::message::ClockMessage;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::DAY_MS;
 
 use super::{DEPOSIT, create_config, start_network};
@@ -17,8 +17,8 @@ use crate::client::AMOUNT_UNIT;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation};
 
-const PAYER: MemberId = MemberId(0);
-const PAYEE: MemberId = MemberId(1);
+const PAYER: AccountId = AccountId(0);
+const PAYEE: AccountId = AccountId(1);
 /// In a list of sources, whose other values are member indexes.
 const LEDGER: usize = usize::MAX;
 const HOUR_MS: i64 = 3_600_000;
@@ -247,7 +247,7 @@ fn members_that_answer_falsely_or_late_move_no_payment() -> Outcome {
     }
     let mut simulation = start_network(config)?;
     simulation.ledger.is_down = true;
-    [3, 4].into_iter().for_each(|member| simulation.crash_member(MemberId(member)));
+    [3, 4].into_iter().for_each(|member| simulation.crash_member(AccountId(member)));
     for _ in 0..8 {
         simulation.crash_member(PAYER);
         simulation.start_member(PAYER)?;

@@ -11,7 +11,7 @@ use kupari_protocol::message::{AggregationMessage, Objection};
 use kupari_protocol::{PeerMessage, SiblingMessage};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::fuzz_decoder;
-use kupari_types::{Digest, MAX_MEMBER_COUNT, MemberId};
+use kupari_types::{AccountId, Digest, MAX_MEMBER_COUNT};
 
 use crate::Config;
 use crate::report::{Outcome, Violation};
@@ -82,7 +82,7 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
 #[test]
 fn list_of_empty_items_is_limited_to_the_largest_committee() {
     for (count, is_expected) in [(MAX_MEMBER_COUNT, true), (MAX_MEMBER_COUNT + 1, false)] {
-        let objections = vec![Objection { payer: MemberId(0), conflict: None }; count];
+        let objections = vec![Objection { payer: AccountId(0), conflict: None }; count];
         let message = PeerMessage::Aggregation(AggregationMessage::Refuse {
             root: Digest::default(),
             objections,

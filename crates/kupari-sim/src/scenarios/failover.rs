@@ -2,7 +2,7 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::CatchUpMessage;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::{TIMEOUT_MS, create_config, start_network};
 use crate::disk::DiskImage;
@@ -23,11 +23,11 @@ impl Simulation {
     /// Asserts that a payment of `payer` is certified within `timeout_ms`. Its client tries a random
     /// node every 50 ms.
     #[track_caller]
-    fn assert_pays_within(&mut self, payer: MemberId, timeout_ms: u64) -> Outcome {
+    fn assert_pays_within(&mut self, payer: AccountId, timeout_ms: u64) -> Outcome {
         let start_ms = self.queue.now_ms();
         let outflow = self.checker.chains.cut().get_outflow(payer);
         let index =
-            self.groups[payer.index()].client.add_payment(MemberId(u16::from(payer.0 == 0)), 1);
+            self.groups[payer.index()].client.add_payment(AccountId(u32::from(payer.0 == 0)), 1);
         while self.checker.chains.cut().get_outflow(payer) == outflow
             && self.queue.now_ms() - start_ms <= timeout_ms
         {
@@ -68,7 +68,7 @@ fn loss_of_a_followers_disk_beside_an_unfilled_node_is_no_rollback() {
 }
 
 fn check_disk_loss_beside_an_unfilled_node(cases: &[(usize, bool)]) -> Outcome {
-    let payer = MemberId(0);
+    let payer = AccountId(0);
     for &(lost_replica, has_restart) in cases {
         let mut config = create_config(4, 0);
         config.members[payer.index()].node_count = 3;
@@ -82,7 +82,7 @@ fn check_disk_loss_beside_an_unfilled_node(cases: &[(usize, bool)]) -> Outcome {
         simulation.hosts[hosts[2]].disk.durable = DiskImage::default();
         simulation.hosts[hosts[2]].disk_stalled_until_ms = 0;
         simulation.run_for(1_000)?;
-        simulation.pay_and_wait(payer, MemberId(1))?;
+        simulation.pay_and_wait(payer, AccountId(1))?;
         assert_eq!(simulation.hosts[hosts[2]].voter_ballot, 0);
 
         assert!(simulation.permit_disk_loss(hosts[lost_replica]));
@@ -101,7 +101,7 @@ fn check_disk_loss_beside_an_unfilled_node(cases: &[(usize, bool)]) -> Outcome {
 #[test]
 fn payments_resume_after_every_pair_loses_a_node_and_again_after_all_others_restart() -> Outcome {
     let mut simulation = start_mixed_network(12)?;
-    let members: Vec<_> = simulation.committee.members().collect();
+    let members: Vec<_> = simulation.membership.registry.accounts().collect();
     for (index, &pair) in members.iter().skip(1).step_by(2).enumerate() {
         let host = simulation.get_hosts(pair)[index % 2];
         simulation.crash_process(host);
@@ -122,7 +122,7 @@ fn payments_resume_after_every_pair_loses_a_node_and_again_after_all_others_rest
 #[test]
 fn leader_whose_uplink_silently_drops_either_direction_is_replaced() -> Outcome {
     let mut simulation = start_mixed_network(4)?;
-    for payer in [MemberId(0), MemberId(1)] {
+    for payer in [AccountId(0), AccountId(1)] {
         for (blocks_inbound, blocks_outbound) in [(true, false), (false, true), (true, true)] {
             let leader = simulation.find_leader(payer).unwrap();
             let is_inside = (0..simulation.hosts.len()).map(|host| host == leader).collect();
@@ -151,7 +151,7 @@ fn outage_of_the_network_changes_no_leader() -> Outcome {
     simulation.set_filter(|_, _, _| false);
     simulation.run_for(30_000)?;
     simulation.network.filter = None;
-    simulation.pay_and_wait(MemberId(1), MemberId(0))?;
+    simulation.pay_and_wait(AccountId(1), AccountId(0))?;
     simulation.run_for(5_000)?;
     assert_eq!(simulation.report.counts["leader elected"], election_count);
     simulation.finish()
@@ -160,12 +160,12 @@ fn outage_of_the_network_changes_no_leader() -> Outcome {
 /// The witnesses lose all their disks, one member after the other, while a deposed leader is paused.
 #[test]
 fn sole_writer_refills_the_registers_of_witnesses_that_lost_them() -> Outcome {
-    let (mut simulation, pair) = (start_mixed_network(4)?, MemberId(1));
+    let (mut simulation, pair) = (start_mixed_network(4)?, AccountId(1));
     let former_leader = simulation.find_leader(pair).unwrap();
     simulation.set_paused(former_leader, true);
-    simulation.pay_and_wait(pair, MemberId(0))?;
+    simulation.pay_and_wait(pair, AccountId(0))?;
     let sole_writer = simulation.find_leader(pair).unwrap();
-    for witness in [0, 2, 3].map(MemberId) {
+    for witness in [0, 2, 3].map(AccountId) {
         simulation.crash_member(witness);
         for host in simulation.get_hosts(witness) {
             simulation.hosts[host].disk.durable.witness_table = Default::default();
@@ -191,7 +191,7 @@ fn recovering_stale_node_waits_although_no_witness_has_a_record() -> Outcome {
 }
 
 /// Restarts `pair`, and returns when both nodes are voters whose logs end in its recovery.
-fn begin_recovery(simulation: &mut Simulation, pair: MemberId) -> Outcome {
+fn begin_recovery(simulation: &mut Simulation, pair: AccountId) -> Outcome {
     simulation.crash_member(pair);
     simulation.set_filter(|_, _, message| {
         !matches!(message, PeerMessage::CatchUp(CatchUpMessage::LockReport(_)))
@@ -211,11 +211,11 @@ fn check_stale_node_waits(is_recovering: bool) -> Outcome {
     for (is_stale_leader, has_old_tables) in
         [(false, false), (false, true), (true, false), (true, true)]
     {
-        let (mut simulation, pair) = (start_mixed_network(4)?, MemberId(1));
+        let (mut simulation, pair) = (start_mixed_network(4)?, AccountId(1));
         if is_recovering {
             begin_recovery(&mut simulation, pair)?;
         }
-        let witnesses = [0, 2, 3].map(MemberId);
+        let witnesses = [0, 2, 3].map(AccountId);
         let hosts = witnesses.map(|witness| simulation.get_hosts(witness)).concat();
         let get_table = |&host: &usize| simulation.hosts[host].disk.durable.witness_table.clone();
         let old_tables: Vec<_> = hosts.iter().map(get_table).collect();
@@ -233,7 +233,7 @@ fn check_stale_node_waits(is_recovering: bool) -> Outcome {
             is_detected: false,
         };
         simulation.network.partitions.insert(0, partition);
-        simulation.pay_and_wait(pair, MemberId(0))?;
+        simulation.pay_and_wait(pair, AccountId(0))?;
         simulation.crash_process(sole_writer);
         witnesses.iter().for_each(|&witness| simulation.crash_member(witness));
         for (&host, table) in hosts.iter().zip(old_tables) {

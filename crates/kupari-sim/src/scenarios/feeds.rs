@@ -3,7 +3,7 @@
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{Failure, PaymentStatus};
 use kupari_protocol::message::FeedMessage;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::ledger::Transaction;
 
 use super::{create_config, start_network};
@@ -12,8 +12,8 @@ use crate::disk::DiskImage;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYER: MemberId = MemberId(1);
-const PAYEE: MemberId = MemberId(2);
+const PAYER: AccountId = AccountId(1);
+const PAYEE: AccountId = AccountId(2);
 
 /// Starts members that retain no batches, so that only a payer and its payee have its details.
 fn start_without_retention() -> Outcome<Simulation> {
@@ -24,7 +24,7 @@ fn start_without_retention() -> Outcome<Simulation> {
 }
 
 impl Simulation {
-    fn restart_with_empty_disks(&mut self, member: MemberId) -> Outcome {
+    fn restart_with_empty_disks(&mut self, member: AccountId) -> Outcome {
         assert!(self.checker.permit_rollback(member));
         for host in self.get_hosts(member) {
             self.replace_disk(host, DiskImage::default());

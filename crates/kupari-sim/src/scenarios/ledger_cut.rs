@@ -8,7 +8,7 @@ use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{AggregationMessage, Bundle};
 use kupari_protocol::watcher::SettlementStall;
 use kupari_types::ledger::{AccountStatus, BlockId, DAY_MS, Transaction};
-use kupari_types::{Batch, Cut, MemberId};
+use kupari_types::{AccountId, Batch, Cut};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::crypto::get_ledger_keys;
@@ -17,21 +17,21 @@ use crate::simulation::Simulation;
 
 const AMOUNT: u64 = 700;
 
-fn list_members(indexes: impl IntoIterator<Item = u16>) -> Vec<MemberId> {
-    indexes.into_iter().map(MemberId).collect()
+fn list_members(indexes: impl IntoIterator<Item = u32>) -> Vec<AccountId> {
+    indexes.into_iter().map(AccountId).collect()
 }
 
 fn create_next_batch(
     simulation: &mut Simulation,
-    payer: MemberId,
-    payments: &[(MemberId, u64)],
+    payer: AccountId,
+    payments: &[(AccountId, u64)],
 ) -> Arc<Batch> {
     simulation.create_batch(&simulation.checker.chains.cut().clone(), payer, payments)
 }
 
 /// Starts a network of single nodes, in which the Byzantine members have opened their chains too.
-fn start_with_open_chains(member_count: usize, byzantine_count: u16) -> Outcome<Simulation> {
-    let mut config = create_config(member_count, byzantine_count.into());
+fn start_with_open_chains(member_count: usize, byzantine_count: u32) -> Outcome<Simulation> {
+    let mut config = create_config(member_count, byzantine_count as usize);
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     let mut simulation = start_network(config)?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
@@ -47,9 +47,9 @@ fn start_with_open_chains(member_count: usize, byzantine_count: u16) -> Outcome<
 /// Has only `endorsers` endorse a payment, so that the honest members cannot certify it alone.
 fn pay_in_secret(
     simulation: &mut Simulation,
-    payer: MemberId,
-    payment: (MemberId, u64),
-    endorsers: &[MemberId],
+    payer: AccountId,
+    payment: (AccountId, u64),
+    endorsers: &[AccountId],
 ) -> Outcome<Arc<Bundle>> {
     let batch = create_next_batch(simulation, payer, &[payment]);
     let bundle = simulation.split_locks(batch, endorsers);
@@ -57,7 +57,7 @@ fn pay_in_secret(
     Ok(bundle)
 }
 
-fn close_account(simulation: &mut Simulation, member: MemberId) -> Outcome {
+fn close_account(simulation: &mut Simulation, member: AccountId) -> Outcome {
     simulation.submit_as_member(member, Transaction::CloseAccount);
     simulation.wait_for("the end of the closing window", |simulation| {
         simulation.ledger.view().get_account(member).status == AccountStatus::Closed
@@ -67,7 +67,7 @@ fn close_account(simulation: &mut Simulation, member: MemberId) -> Outcome {
 
 #[test]
 fn certificate_that_only_the_ledger_has_reaches_the_payee() -> Outcome {
-    let (mut simulation, payee) = (start_with_open_chains(4, 1)?, MemberId(1));
+    let (mut simulation, payee) = (start_with_open_chains(4, 1)?, AccountId(1));
     let bundle = pay_in_secret(&mut simulation, BYZANTINE, (payee, 1), &list_members([1, 2]))?;
     simulation.show_certificate_to_ledger(&bundle);
     simulation.wait_for_settled_balance(payee, DEPOSIT + 1)?;
@@ -80,7 +80,7 @@ fn certificate_that_only_the_ledger_has_reaches_the_payee() -> Outcome {
 
 #[test]
 fn restarted_member_pays_after_a_closed_account_had_ledger_only_inflow() -> Outcome {
-    let (closing_member, payee, offline_member) = (MemberId(1), MemberId(2), MemberId(6));
+    let (closing_member, payee, offline_member) = (AccountId(1), AccountId(2), AccountId(6));
     let (mut simulation, endorsers) = (start_with_open_chains(7, 1)?, list_members(1..=4));
     let bundle = pay_in_secret(&mut simulation, BYZANTINE, (closing_member, 1), &endorsers)?;
     simulation.show_certificate_to_ledger(&bundle);
@@ -94,7 +94,7 @@ fn restarted_member_pays_after_a_closed_account_had_ledger_only_inflow() -> Outc
 
 #[test]
 fn saved_payment_settles_after_its_closed_payer_had_ledger_only_inflow() -> Outcome {
-    let (closing_payer, payee) = (MemberId(1), MemberId(2));
+    let (closing_payer, payee) = (AccountId(1), AccountId(2));
     let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
     let payment = pay_in_secret(&mut simulation, closing_payer, (payee, AMOUNT), &endorsers)?;
     let inflow = pay_in_secret(&mut simulation, BYZANTINE, (closing_payer, 1), &endorsers)?;
@@ -108,7 +108,7 @@ fn saved_payment_settles_after_its_closed_payer_had_ledger_only_inflow() -> Outc
 /// The survivor lacks the blocks that close the account, and then sees a hidden certificate.
 #[test]
 fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
-    let (closed_payer, payee, survivor) = (MemberId(1), MemberId(2), MemberId(6));
+    let (closed_payer, payee, survivor) = (AccountId(1), AccountId(2), AccountId(6));
     let mut simulation = start_with_open_chains(7, 2)?;
     let host = simulation.get_hosts(survivor)[0];
     simulation.ledger.disconnected_hosts.insert(host);
@@ -116,7 +116,7 @@ fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
     let [batch, fork] = [AMOUNT, 1]
         .map(|amount| create_next_batch(&mut simulation, closed_payer, &[(payee, amount)]));
     simulation.propose_bundle(BYZANTINE, vec![batch.clone()], &list_members(2..=4));
-    simulation.propose_bundle(BYZANTINE, vec![fork], &[MemberId(5)]);
+    simulation.propose_bundle(BYZANTINE, vec![fork], &[AccountId(5)]);
     simulation.run_for(300)?;
     close_account(&mut simulation, closed_payer)?;
     assert_eq!(
@@ -137,7 +137,7 @@ fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
 /// certified payment. Only inflow that the ledger and the survivor lack still funds it.
 #[test]
 fn certificate_for_released_funds_does_not_invalidate_a_checkpoint() -> Outcome {
-    let (closed_payer, payee, survivor) = (MemberId(1), MemberId(2), MemberId(6));
+    let (closed_payer, payee, survivor) = (AccountId(1), AccountId(2), AccountId(6));
     let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
     // The ledger must have the opening skip, to take the headers after it as candidates.
     let amount = simulation.pay_and_wait(payee, survivor)?;
@@ -168,12 +168,12 @@ fn certificate_for_released_funds_does_not_invalidate_a_checkpoint() -> Outcome 
 
 #[test]
 fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
-    let (mut simulation, payee) = (start_with_open_chains(4, 0)?, MemberId(1));
+    let (mut simulation, payee) = (start_with_open_chains(4, 0)?, AccountId(1));
     let host = simulation.get_hosts(payee)[0];
     let get_stall = |simulation: &Simulation| {
         simulation.hosts[host].process.as_ref()?.node.get_status().settlement_stall
     };
-    simulation.pay_and_wait(MemberId(0), payee)?;
+    simulation.pay_and_wait(AccountId(0), payee)?;
     assert_eq!(get_stall(&simulation), None);
     // Blocks still arrive, but every transaction is lost.
     simulation.network.config.loss_probability = 1.0;
@@ -190,7 +190,7 @@ fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
 
 #[test]
 fn member_that_restarts_in_a_ledger_outage_pays_until_half_the_closing_window() -> Outcome {
-    let (mut simulation, payer) = (start_with_open_chains(4, 0)?, MemberId(0));
+    let (mut simulation, payer) = (start_with_open_chains(4, 0)?, AccountId(0));
     let parameters = simulation.config.parameters;
     // To the members, every later block seems to come from the future.
     simulation.ledger.clock_offset_ms = 8 * DAY_MS as i64;
@@ -198,15 +198,15 @@ fn member_that_restarts_in_a_ledger_outage_pays_until_half_the_closing_window() 
     simulation.ledger.is_down = true;
     simulation.crash_member(payer);
     simulation.start_member(payer)?;
-    simulation.pay_and_wait(payer, MemberId(1))?;
+    simulation.pay_and_wait(payer, AccountId(1))?;
     simulation.crash_member(payer);
     simulation.run_for(parameters.closing_window_blocks * parameters.block_interval_ms / 2)?;
     simulation.start_member(payer)?;
     let outflow = simulation.checker.chains.cut().get_outflow(payer);
-    assert!(simulation.pay_and_wait(payer, MemberId(1)).is_err());
+    assert!(simulation.pay_and_wait(payer, AccountId(1)).is_err());
     assert_eq!(simulation.checker.chains.cut().get_outflow(payer), outflow);
     simulation.ledger.is_down = false;
-    simulation.pay_and_wait(payer, MemberId(1)).map(drop)
+    simulation.pay_and_wait(payer, AccountId(1)).map(drop)
 }
 
 /// Pauses every honest node until [`BYZANTINE`] has its deposit released, and then has it spend that.
@@ -250,37 +250,38 @@ fn members_endorse_no_released_funds_after_a_hidden_pause() {
 fn restore_ledger(simulation: &mut Simulation) -> Outcome {
     simulation.ledger.is_down = true;
     simulation.run_for(1_000)?;
-    let (committee, view) = (&simulation.committee, simulation.ledger.view());
-    let list_entries =
-        |cut: &Cut| Vec::from_iter(committee.members().filter_map(|it| cut.get_entry(it)));
+    let (membership, view) = (&simulation.membership, simulation.ledger.view());
+    let list_entries = |cut: &Cut| {
+        Vec::from_iter(membership.registry.accounts().filter_map(|it| cut.get_entry(it)))
+    };
     // Simulated nodes have no `ledger-cut` file, in which real ones store the heads of seals.
     let mut entries = list_entries(simulation.ledger.server.contract().accepted_cut());
     entries.retain(|entry| entry.head.header().is_seal());
     for process in simulation.hosts.iter().flat_map(|host| &host.process) {
         entries.extend(list_entries(process.node.get_committed_state().cut()));
     }
-    let mut heads = HeadPool::new(committee.clone());
+    let mut heads = HeadPool::new(membership.clone());
     entries.iter().for_each(|entry| _ = heads.insert_entry(entry).unwrap());
     let mut contract = Contract::rebuild(get_ledger_keys(), view, &heads, Vec::new()).unwrap();
     contract.start_restore(1);
     contract.lineage_mut().start_run(BlockId { run_id: 1, height: view.height + 1 });
-    simulation.ledger.server = MemoryLedger::from_contract(committee.clone(), contract);
+    simulation.ledger.server = MemoryLedger::from_contract(membership.clone(), contract);
     simulation.ledger.is_down = false;
     simulation.publish_block()
 }
 
 #[test]
 fn ledger_that_is_restored_at_any_stage_of_a_seal_settles_every_payment() -> Outcome {
-    let (payee, sealed_payer) = (MemberId(1), MemberId(2));
+    let (payee, sealed_payer) = (AccountId(1), AccountId(2));
     for block_count in 1..12 {
         let mut simulation = start_with_open_chains(4, 1)?;
         pay_in_secret(&mut simulation, BYZANTINE, (payee, AMOUNT), &list_members([2, 3]))?;
-        simulation.pay_and_wait(sealed_payer, MemberId(3))?;
+        simulation.pay_and_wait(sealed_payer, AccountId(3))?;
         simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
         simulation.submit_as_member(sealed_payer, Transaction::RequestSeal { generation: 0 });
         simulation.run_for(block_count * simulation.config.parameters.block_interval_ms)?;
         restore_ledger(&mut simulation)?;
-        simulation.pay_and_wait(sealed_payer, MemberId(3))?;
+        simulation.pay_and_wait(sealed_payer, AccountId(3))?;
         simulation.wait_for_settled_balance(payee, DEPOSIT + AMOUNT)?;
         simulation.wait_for("the release", |simulation| {
             simulation.ledger.view().get_account(BYZANTINE).released == u128::from(DEPOSIT - AMOUNT)

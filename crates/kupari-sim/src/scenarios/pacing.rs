@@ -6,13 +6,13 @@ use std::sync::Arc;
 use kupari_protocol::message::{AggregationMessage, Bundle};
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::crypto::{Endorsement, Signature};
-use kupari_types::{Batch, Certificate, Header, MemberId, MemberSet, PaymentList, SignedHeader};
+use kupari_types::{AccountId, Batch, Certificate, Header, MemberSet, PaymentList, SignedHeader};
 use rand::RngExt;
 
 use super::{create_config, start_network};
 use crate::byzantine::Behavior;
 use crate::report::Outcome;
-use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
+use crate::simulation::{START_UNIX_MS, Simulation, create_membership};
 
 const MEMBER_COUNT: usize = 49;
 const BYZANTINE_COUNT: usize = 16;
@@ -22,8 +22,8 @@ const STEP_COUNT: u64 = 120;
 /// A network whose first aggregator is honest, and is followed in the ranking by the Byzantine members.
 struct Attack {
     simulation: Simulation,
-    honest_members: Vec<MemberId>,
-    byzantine_members: Vec<MemberId>,
+    honest_members: Vec<AccountId>,
+    byzantine_members: Vec<AccountId>,
 }
 
 impl Attack {
@@ -33,7 +33,7 @@ impl Attack {
         config.tuning.rotation_ms = 2 * START_UNIX_MS;
         config.members.iter_mut().for_each(|member| member.node_count = 1);
         let byzantine_members =
-            rank_aggregators(&create_committee(&config))[1..=BYZANTINE_COUNT].to_vec();
+            rank_aggregators(&create_membership(&config))[1..=BYZANTINE_COUNT].to_vec();
         for byzantine in &byzantine_members {
             config.members[byzantine.index()].behaviors = vec![Behavior::Silence];
         }
@@ -53,7 +53,7 @@ impl Attack {
     /// asserts that a payment is saved meanwhile. `create_bundle` gets the payers that it may use.
     fn assert_payment_is_saved(
         mut self,
-        create_bundle: impl Fn(&mut Simulation, &[MemberId]) -> Bundle,
+        create_bundle: impl Fn(&mut Simulation, &[AccountId]) -> Bundle,
         create_certificate: impl Fn(&Simulation, &Bundle) -> Option<Arc<Certificate>>,
     ) -> Outcome {
         let (payer, payee) = (self.honest_members[0].index(), self.honest_members[1]);
@@ -98,8 +98,8 @@ impl Attack {
 #[test]
 fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
     // A header at index 0 counts as applied. Its random nonce makes each bundle new.
-    let create_bundle = |simulation: &mut Simulation, _: &[MemberId]| {
-        let batches = simulation.committee.members().map(|payer| {
+    let create_bundle = |simulation: &mut Simulation, _: &[AccountId]| {
+        let batches = simulation.membership.registry.accounts().map(|payer| {
             let nonce = simulation.rng.random();
             let skip = simulation.checker.chains.cut().create_skip_header(payer, 0, nonce);
             let (header, signature) = (Header { index: 0, ..skip }, Signature([0; 64]));
@@ -113,7 +113,7 @@ fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
     })
 }
 
-fn create_own_bundle(simulation: &mut Simulation, payers: &[MemberId]) -> Bundle {
+fn create_own_bundle(simulation: &mut Simulation, payers: &[AccountId]) -> Bundle {
     let cut = simulation.checker.chains.cut().clone();
     Bundle {
         batches: payers.iter().map(|&payer| simulation.create_batch(&cut, payer, &[])).collect(),
@@ -137,7 +137,7 @@ fn certificates_that_are_padded_with_applied_batches_do_not_stop_payments() -> O
         Arc::new(Batch::new(head.to_signed(), PaymentList::default()))
     };
     let padding: Vec<_> = idle_payers.iter().map(restore_skip).collect();
-    let create_bundle = |simulation: &mut Simulation, payers: &[MemberId]| {
+    let create_bundle = |simulation: &mut Simulation, payers: &[AccountId]| {
         let mut bundle = create_own_bundle(simulation, payers);
         bundle.batches.extend(padding.iter().cloned());
         bundle.batches.sort_by_key(|batch| batch.header().payer);

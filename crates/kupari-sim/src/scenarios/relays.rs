@@ -8,7 +8,7 @@ use kupari_protocol::message::{
     AggregationMessage, Bundle, BundleNotice, CatchUpMessage, ShardLayout,
 };
 use kupari_protocol::{PeerMessage, rank_aggregators};
-use kupari_types::{Batch, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, PaymentList};
 
 use super::{BYZANTINE, create_config, start_network};
 use crate::report::Outcome;
@@ -60,7 +60,7 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
             }
             _ => true,
         });
-        simulation.pay_and_wait(MemberId(1), MemberId(2))?;
+        simulation.pay_and_wait(AccountId(1), AccountId(2))?;
         let copy_count = copy_count.get();
         assert!(expected_counts.contains(&copy_count), "{copy_count} of {expected_counts:?}");
         simulation.finish()?;
@@ -71,7 +71,7 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
 #[test]
 fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> Outcome {
     let mut simulation = start_relaying_network(0)?;
-    let (payee, sources, mut aggregator) = (MemberId(2), Rc::new(RefCell::new(Vec::new())), None);
+    let (payee, sources, mut aggregator) = (AccountId(2), Rc::new(RefCell::new(Vec::new())), None);
     let observed_sources = sources.clone();
     simulation.set_filter(move |from, to, message| {
         if matches!(message, PeerMessage::Aggregation(AggregationMessage::BundleNotice(..))) {
@@ -88,7 +88,7 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
         }
         to != payee || !matches!(message, PeerMessage::Aggregation(AggregationMessage::Shard(_)))
     });
-    simulation.pay_and_wait(MemberId(1), payee)?;
+    simulation.pay_and_wait(AccountId(1), payee)?;
     assert_eq!(sources.take(), ["peer"]);
     simulation.finish()
 }
@@ -100,9 +100,9 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     simulation.certify_publicly(&[])?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
     let cut = simulation.checker.chains.cut().clone();
-    let batch = simulation.create_batch(&cut, BYZANTINE, &[(MemberId(1), 5)]);
+    let batch = simulation.create_batch(&cut, BYZANTINE, &[(AccountId(1), 5)]);
     // The root covers only the headers, so both bundles have the same one.
-    let altered = Batch::new(batch.signed().clone(), PaymentList::new([(MemberId(1), 6)]));
+    let altered = Batch::new(batch.signed().clone(), PaymentList::new([(AccountId(1), 6)]));
     let [valid, altered] =
         [batch, altered.into()].map(|batch| Arc::new(Bundle { batches: vec![batch] }));
     let root = valid.build_tree().root();
@@ -125,7 +125,7 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
 
     simulation.send_as_member(BYZANTINE, &honest_members, create_notice(&altered));
     send_copy(&mut simulation, &altered)?;
-    simulation.pay_and_wait(MemberId(1), MemberId(2))?;
+    simulation.pay_and_wait(AccountId(1), AccountId(2))?;
     simulation.finish()
 }
 
@@ -133,7 +133,7 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
 fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() -> Outcome {
     let mut simulation = start_relaying_network(1)?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
-    let aggregator = rank_aggregators(&simulation.committee)[0];
+    let aggregator = rank_aggregators(&simulation.membership)[0];
     let opening = simulation.propose_next_batch(&[], &honest_members)?;
     simulation.reveal_certificate(&opening, &[aggregator])?;
     let cut = simulation.checker.chains.cut().clone();

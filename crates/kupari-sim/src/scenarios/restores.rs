@@ -6,7 +6,7 @@ use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{Failure, PaymentStatus};
 use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::{FraudProof, Transaction};
-use kupari_types::{Batch, MemberId};
+use kupari_types::{AccountId, Batch};
 
 use super::{BYZANTINE, create_config, start_network};
 use crate::disk::DiskImage;
@@ -14,8 +14,8 @@ use crate::host::HostId;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYER: MemberId = MemberId(1);
-const PAYEE: MemberId = MemberId(2);
+const PAYER: AccountId = AccountId(1);
+const PAYEE: AccountId = AccountId(2);
 
 impl Simulation {
     /// Lets the batches of [`PAYER`] reach only the Byzantine member.
@@ -50,7 +50,7 @@ impl Simulation {
         self.run_for(100)?;
         self.network.filter = None;
         self.start_process(host)?;
-        self.pay_and_wait(PAYER, MemberId(3))?;
+        self.pay_and_wait(PAYER, AccountId(3))?;
         assert!(!self.checker.chains.is_certified(hidden.header()));
         for batch in self.adversary.observations.batches.clone() {
             let headers = Box::new([hidden.signed().clone(), batch.signed().clone()]);
@@ -100,7 +100,7 @@ fn backup_with_a_pending_skip_gets_nobody_slashed() -> Outcome {
 fn forgotten_header_with_too_many_locks_for_a_skip_is_finished() -> Outcome {
     let mut simulation = start_network(create_config(7, 0))?;
     // Three locks leave fewer than the quorum of five for any other header.
-    let holders = [2, 3, 4].map(MemberId);
+    let holders = [2, 3, 4].map(AccountId);
     simulation
         .set_filter(|from, to, _| [from, to].iter().all(|member| (1..=4).contains(&member.0)));
     simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
@@ -272,7 +272,7 @@ fn revert_to_snapshot(node_count: u8, includes_memory: bool) -> Outcome {
         simulation.replace_disk(host, snapshot.hosts[host].disk.durable.clone());
         simulation.start_process(host)?;
     }
-    let index = simulation.groups[PAYER.index()].client.add_payment(MemberId(3), 1);
+    let index = simulation.groups[PAYER.index()].client.add_payment(AccountId(3), 1);
     simulation.submit_payments(PAYER.index(), &[index]);
     simulation.run_for(10_000)?;
     if node_count > 1 { simulation.finish() } else { Ok(()) }

@@ -7,18 +7,18 @@ use kupari_protocol::message::{
     AggregationMessage, Bundle, CatchUpMessage, ChainMessage, CutUpdate,
 };
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{Batch, Digest, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, Digest, PaymentList};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::disk::DiskImage;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYER: MemberId = MemberId(1);
-const PAYEE: MemberId = MemberId(2);
+const PAYER: AccountId = AccountId(1);
+const PAYEE: AccountId = AccountId(2);
 
-fn list_members(indexes: impl IntoIterator<Item = u16>) -> Vec<MemberId> {
-    indexes.into_iter().map(MemberId).collect()
+fn list_members(indexes: impl IntoIterator<Item = u32>) -> Vec<AccountId> {
+    indexes.into_iter().map(AccountId).collect()
 }
 
 /// Starts single nodes that finish no lock by themselves. [`BYZANTINE`] has opened its chain.
@@ -33,17 +33,17 @@ fn start_members(member_count: usize) -> Outcome<Simulation> {
 }
 
 impl Simulation {
-    fn restore_member(&mut self, member: MemberId, image: DiskImage) -> Outcome {
+    fn restore_member(&mut self, member: AccountId, image: DiskImage) -> Outcome {
         self.checker.note_rollback(member);
         self.replace_disk(self.get_hosts(member)[0], image);
         self.start_member(member)
     }
 
-    fn wait_for_votes(&mut self, member: MemberId) -> Outcome {
+    fn wait_for_votes(&mut self, member: AccountId) -> Outcome {
         self.wait_for("the end of an abstention", |simulation| simulation.checker.is_voting(member))
     }
 
-    fn wait_for_seal(&mut self, payer: MemberId) -> Outcome {
+    fn wait_for_seal(&mut self, payer: AccountId) -> Outcome {
         self.wait_for("the end of a seal", |simulation| {
             let account = simulation.ledger.view().get_account(payer);
             account.generation > 0 && account.seal.is_none()
@@ -53,20 +53,20 @@ impl Simulation {
     /// Returns two batches in which [`BYZANTINE`] spends its whole deposit.
     fn create_double_spend(&mut self) -> [Arc<Batch>; 2] {
         let cut = self.checker.chains.cut().clone();
-        [3, 4].map(|payee| self.create_batch(&cut, BYZANTINE, &[(MemberId(payee), DEPOSIT)]))
+        [3, 4].map(|payee| self.create_batch(&cut, BYZANTINE, &[(AccountId(payee), DEPOSIT)]))
     }
 
     /// Proposes `batch` to `endorsers`, and returns its bundle.
     fn collect_shares(
         &mut self,
         batch: &Arc<Batch>,
-        endorsers: &[MemberId],
+        endorsers: &[AccountId],
     ) -> Outcome<Arc<Bundle>> {
         let bundle = self.propose_bundle(BYZANTINE, vec![batch.clone()], endorsers);
         self.run_for(300).map(|()| bundle)
     }
 
-    fn try_certificate(&mut self, batch: &Arc<Batch>, endorsers: &[u16]) -> Outcome<bool> {
+    fn try_certificate(&mut self, batch: &Arc<Batch>, endorsers: &[u32]) -> Outcome<bool> {
         let bundle = self.collect_shares(batch, &list_members(endorsers.iter().copied()))?;
         Ok(self.create_certificate(&bundle).is_some())
     }
@@ -74,8 +74,8 @@ impl Simulation {
     /// Has `endorsers` lock a chain of [`BYZANTINE`] with one header per payment.
     fn lock_window(
         &mut self,
-        payments: &[(MemberId, u64)],
-        endorsers: &[MemberId],
+        payments: &[(AccountId, u64)],
+        endorsers: &[AccountId],
     ) -> Outcome<Vec<Arc<Bundle>>> {
         let (cut, mut bundles) = (self.checker.chains.cut().clone(), Vec::<Arc<Bundle>>::new());
         for &payment in payments {
@@ -134,7 +134,7 @@ fn consecutive_disk_losses_do_not_certify_two_headers() -> Outcome {
     for member in list_members([1, 2]) {
         simulation.collect_shares(&first, &[member])?;
         simulation.restore_member(member, DiskImage::default())?;
-        simulation.pay_and_wait(member, MemberId(3))?;
+        simulation.pay_and_wait(member, AccountId(3))?;
         simulation.run_for(60_000)?;
     }
     assert!(simulation.try_certificate(&first, &[3, 4])?);
@@ -146,7 +146,7 @@ fn consecutive_disk_losses_do_not_certify_two_headers() -> Outcome {
 fn member_that_has_not_paid_finds_its_rollback_by_its_own_share() -> Outcome {
     let mut simulation = start_members(4)?;
     let copy = simulation.hosts[simulation.get_hosts(PAYER)[0]].disk.durable.clone();
-    simulation.pay_and_wait(PAYEE, MemberId(3))?;
+    simulation.pay_and_wait(PAYEE, AccountId(3))?;
     let [first, second] = simulation.create_double_spend();
     assert!(simulation.try_certificate(&first, &[1, 2])?);
     simulation.restore_member(PAYER, copy)?;
@@ -180,7 +180,7 @@ fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome
     // Real blocks make a seal outlast the lifetime of an unverified remittance.
     simulation.run_for(30_000)?;
     simulation.network.filter = None;
-    simulation.pay_and_wait(PAYER, MemberId(3))?;
+    simulation.pay_and_wait(PAYER, AccountId(3))?;
     assert!(simulation.checker.chains.is_certified(payment.header()));
     simulation.wait_for("the forgotten id", |simulation| {
         simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
@@ -208,7 +208,7 @@ fn payer_whose_locks_split_pays_again_after_its_payee_restarts() -> Outcome {
     simulation.wait_for("the forgotten id", |simulation| {
         simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
     })?;
-    simulation.pay_and_wait(PAYER, MemberId(3))?;
+    simulation.pay_and_wait(PAYER, AccountId(3))?;
     simulation.finish()
 }
 
@@ -340,11 +340,11 @@ fn hidden_certificate_of_the_third_header_in_a_window_is_paid() -> Outcome {
             .lock_window(&[(PAYER, 1), (PAYER, 2), (PAYEE, 700)], &list_members([1, 3]))?;
         assert!(simulation.create_certificate(&window[2]).is_some());
         // The quorum of reports has only one of the endorsers.
-        simulation.crash_member(MemberId(3));
+        simulation.crash_member(AccountId(3));
         simulation.submit_as_member(BYZANTINE, transaction);
         simulation.run_for(3_000)?;
         simulation.submit_as_member(BYZANTINE, Transaction::ReportSeals(vec![(BYZANTINE, 1)]));
-        simulation.ledger.disconnected_hosts.insert(simulation.get_hosts(MemberId(3))[0]);
+        simulation.ledger.disconnected_hosts.insert(simulation.get_hosts(AccountId(3))[0]);
         list_members([2, 3]).into_iter().try_for_each(|member| simulation.start_member(member))?;
         simulation.wait_for_settled_balance(PAYEE, DEPOSIT + 700)?;
         simulation.finish()?;
@@ -370,7 +370,7 @@ fn no_member_reports_before_the_ledger_has_the_inflow_that_funds_its_lock() -> O
 fn member_that_sees_a_seal_completes_no_certificate() -> Outcome {
     let mut simulation = start_members(4)?;
     let [batch, _] = simulation.create_double_spend();
-    simulation.crash_member(MemberId(3));
+    simulation.crash_member(AccountId(3));
     simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
     simulation.run_for(5_000)?;
     assert!(!simulation.try_certificate(&batch, &[1, 2])?);
@@ -380,7 +380,7 @@ fn member_that_sees_a_seal_completes_no_certificate() -> Outcome {
 #[test]
 fn payees_of_a_forked_window_claim_one_after_the_other() -> Outcome {
     let mut simulation = start_members(4)?;
-    simulation.lock_window(&[(MemberId(3), 1)], &[MemberId(3)])?;
+    simulation.lock_window(&[(AccountId(3), 1)], &[AccountId(3)])?;
     let window =
         simulation.lock_window(&[(PAYER, 10), (PAYER, 5), (PAYEE, 700)], &[PAYER, PAYEE])?;
     simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
@@ -478,7 +478,7 @@ impl Simulation {
 #[test]
 fn seal_from_a_peer_lets_nobody_spend_released_funds() -> Outcome {
     let mut simulation = start_members(4)?;
-    let (endorsers, last_reporter) = (list_members([1, 2]), MemberId(3));
+    let (endorsers, last_reporter) = (list_members([1, 2]), AccountId(3));
     simulation.crash_member(last_reporter);
     simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
     simulation.run_for(5_000)?;

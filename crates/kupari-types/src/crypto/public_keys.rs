@@ -12,7 +12,7 @@ use rand::RngExt;
 use sha2::{Digest as _, Sha512};
 
 use super::{ENDORSEMENT_TAG, Endorsement, PublicKey, Signature, Verifier};
-use crate::{Digest, GenesisError, MemberId, MemberRecord, MemberSet};
+use crate::{AccountId, Digest, GenesisError, MemberRecord, MemberSet};
 
 struct MemberKeys {
     signing_key: PublicKey,
@@ -59,7 +59,7 @@ impl PublicKeys {
     /// every `A` again on each call, which is a fifth of the largest cost that a member has.
     fn compute_batch_residue(
         &self,
-        items: &[(MemberId, Digest, Signature)],
+        items: &[(AccountId, Digest, Signature)],
     ) -> Option<EdwardsPoint> {
         let mut rng = rand::rng();
         let mut scalars = Vec::with_capacity(2 * items.len() + 1);
@@ -87,7 +87,7 @@ impl PublicKeys {
 }
 
 impl Verifier for PublicKeys {
-    fn verify_signatures(&self, items: &[(MemberId, Digest, Signature)]) -> bool {
+    fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         match items {
             [] => true,
             [(signer, message, signature)] => self

@@ -5,33 +5,10 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::create_decode_error;
-use crate::{Digest, Domain, MemberId};
+use crate::{AccountId, Digest, Domain};
 
 /// Format 1 starts with a member id, and format 2 with `0xFFFF`.
 const FORMAT_MARKER: u16 = 0xFFFE;
-
-/// Identifies an account. Ids are never reused, and a [`MemberId`] keeps its value.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct AccountId(pub u32);
-
-impl AccountId {
-    /// The issuer, which is never a payee.
-    pub const ISSUER: Self = Self(MemberId::ISSUER.0 as u32);
-
-    /// Returns the id to assign after `self`, skipping `withdrawal_payee` and [`Self::ISSUER`].
-    pub fn find_successor(self, withdrawal_payee: Self) -> Option<Self> {
-        let mut candidates = (self.0.checked_add(1)?..=u32::MAX).map(Self);
-        candidates.find(|&id| id != withdrawal_payee && id != Self::ISSUER)
-    }
-}
-
-impl From<MemberId> for AccountId {
-    fn from(member: MemberId) -> Self {
-        Self(member.0.into())
-    }
-}
 
 /// What a payer signs for one batch. The fields are encoded in this order, after the marker.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,12 +78,12 @@ impl Header {
 }
 
 fn write_marker_and_payer(payer: &AccountId, writer: &mut impl Write) -> io::Result<()> {
-    (FORMAT_MARKER, payer).serialize(writer)
+    (FORMAT_MARKER, payer.0).serialize(writer)
 }
 
 fn read_marker_and_payer(reader: &mut impl Read) -> io::Result<AccountId> {
     match u16::deserialize_reader(reader)? {
-        FORMAT_MARKER => AccountId::deserialize_reader(reader),
+        FORMAT_MARKER => AccountId::read_fixed_width(reader),
         _ => Err(create_decode_error("header does not start with the format marker 0xFFFE")),
     }
 }

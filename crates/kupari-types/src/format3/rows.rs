@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::AccountId;
+use crate::AccountId;
 use crate::{Digest, Domain, MerkleTree};
 
 /// The maximum number of payments in a batch.
@@ -14,6 +14,10 @@ pub const MAX_ROWS: u32 = 4_096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Row {
     /// The credited account, or the withdrawal payee.
+    #[borsh(
+        serialize_with = "AccountId::write_fixed_width",
+        deserialize_with = "AccountId::read_fixed_width"
+    )]
     pub payee: AccountId,
     /// The number of payments, at least 1.
     pub payment_count: u32,

@@ -1,11 +1,10 @@
 //! Derives a header from its parent. Payers, endorsers and seals all use this one rule.
 
 use super::{
-    AccountId, AncestorPeaks, Body, Header, MAX_PAYMENTS, MAX_ROWS, Row, RowLeaf, TotalsTrie,
-    build_rows_tree,
+    AncestorPeaks, Body, Header, MAX_PAYMENTS, MAX_ROWS, Row, RowLeaf, TotalsTrie, build_rows_tree,
 };
 use crate::header::get_first_index;
-use crate::{ChainTip, Digest, Generation, HeaderBody, MAX_GENERATION, get_generation};
+use crate::{AccountId, ChainTip, Digest, Generation, HeaderBody, MAX_GENERATION, get_generation};
 
 /// The maximum `sequence_count` of a skip: a window of 16 full batches.
 pub const MAX_SKIPPED_SEQUENCES: u32 = 16 * MAX_PAYMENTS;
@@ -98,10 +97,10 @@ impl Tip {
 
     /// Converts the tip of a chain in format 1 or 2.
     pub fn from_old_format(old_tip: &ChainTip) -> Self {
-        let mut tip = Self::new(old_tip.payer.into(), *old_tip.digest);
+        let mut tip = Self::new(old_tip.payer, *old_tip.digest);
         let Some(parent) = old_tip.header else { return tip };
         let pairs: Vec<_> = (old_tip.totals.iter())
-            .filter_map(|(payee, total)| (total > 0).then_some((payee.into(), total)))
+            .filter_map(|(payee, total)| (total > 0).then_some((payee, total)))
             .collect();
         tip.totals = tip.totals.with_pairs(&pairs).expect("pairs are sorted and nonzero");
         let header = &mut tip.header;

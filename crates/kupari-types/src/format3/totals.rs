@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::AccountId;
+use crate::AccountId;
 use crate::{Digest, Domain};
 
 const MAX_LEAF_PAIRS: usize = 64;
@@ -78,7 +78,11 @@ impl TotalsTrie {
         if pairs.len() > MAX_LEAF_PAIRS {
             return Self::create_branch(&Default::default(), &pairs, depth);
         }
-        Self { root: Digest::compute(Domain::TotalsLeaf, &pairs), node: Node::Leaf(pairs.into()) }
+        let fixed_width = Vec::from_iter(pairs.iter().map(|&(payee, total)| (payee.0, total)));
+        Self {
+            root: Digest::compute(Domain::TotalsLeaf, &fixed_width),
+            node: Node::Leaf(pairs.into()),
+        }
     }
 
     fn create_branch(old_children: &[Self; 4], changes: &[Pair], depth: u32) -> Self {

@@ -11,10 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{Header, HeaderBody};
 use crate::RemittanceLayout::{Indexed, Sorted};
 use crate::encoding::create_decode_error;
-use crate::{Digest, MemberId};
+use crate::{AccountId, Digest};
 
 /// Above the largest member id.
-const VERSION_2_MARKER: MemberId = MemberId(u16::MAX);
+const VERSION_2_MARKER: AccountId = AccountId::ISSUER;
 
 impl Header {
     /// Returns whether this header is in the format without sessions. Only the start of a chain
@@ -86,9 +86,9 @@ impl BorshSerialize for Header {
 
 impl BorshDeserialize for Header {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let prefix = MemberId::deserialize_reader(reader)?;
+        let prefix = AccountId::deserialize_reader(reader)?;
         let is_version_1 = prefix != VERSION_2_MARKER;
-        let payer = if is_version_1 { prefix } else { MemberId::deserialize_reader(reader)? };
+        let payer = if is_version_1 { prefix } else { AccountId::deserialize_reader(reader)? };
         let (index, first_sequence) = BorshDeserialize::deserialize_reader(reader)?;
         let (sequence_count, session, block_height) = match is_version_1 {
             true => (u16::deserialize_reader(reader)?.into(), None, 0),

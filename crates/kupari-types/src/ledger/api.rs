@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{AccountStatus, AccountView, BlockId, LedgerStatement, LedgerView};
-use crate::{Committee, Digest, Domain};
+use crate::{AccountId, Digest, Domain, Membership};
 
 /// The longest time for which the ledger holds a long poll.
 pub const MAX_WAIT_MS: u64 = 60_000;
@@ -80,14 +80,16 @@ pub enum Status {
 
 impl AccountList {
     /// Returns the JSON form of `view`.
-    pub fn from_view(committee: &Committee, view: &LedgerView) -> Self {
-        let accounts = committee.members().zip(&view.accounts);
+    pub fn from_view(membership: &Membership, view: &LedgerView) -> Self {
+        let accounts = membership.registry.accounts().zip(&view.accounts);
         Self {
             height: view.height,
             checkpoint_height: view.checkpoint_height,
             is_halted: view.is_halted,
             forfeited_minor: view.forfeited,
-            data: accounts.map(|(id, it)| Account::from_view(committee.get_name(id), it)).collect(),
+            data: accounts
+                .map(|(id, it)| Account::from_view(membership.registry.get_name(id), it))
+                .collect(),
         }
     }
 }
@@ -132,7 +134,7 @@ impl Account {
 #[serde(deny_unknown_fields)]
 pub struct SettlementQuery {
     /// The index of the member.
-    pub member: u16,
+    pub member: AccountId,
     /// The number of the newest settlement to return, or of any that has not happened yet.
     pub last: u64,
     /// The largest number of settlements, which the ledger caps at
@@ -166,7 +168,7 @@ pub const MAX_DEPOSIT_LIMIT: usize = 1_024;
 #[serde(deny_unknown_fields)]
 pub struct DepositQuery {
     /// The index of the member.
-    pub member: u16,
+    pub member: AccountId,
     /// Selects the deposits with a greater [`DepositTotal::total`].
     #[serde(with = "decimal")]
     pub after_total: u128,

@@ -7,7 +7,7 @@ use hex::FromHex;
 
 use crate::crypto::{PublicKey, SecretKeys, Signature, Signer};
 use crate::encoding::{decode, encode};
-use crate::{Committee, Digest, Domain};
+use crate::{Digest, Domain, Membership};
 
 /// The authentication scheme of both headers, and the space after it.
 const SCHEME_PREFIX: &str = "Kupari ";
@@ -32,9 +32,9 @@ impl Credential {
     }
 
     /// Answers the `WWW-Authenticate` header `text`, unless it is malformed.
-    pub fn sign_challenge(committee: &Committee, keys: &SecretKeys, text: &str) -> Option<Self> {
+    pub fn sign_challenge(membership: &Membership, keys: &SecretKeys, text: &str) -> Option<Self> {
         let challenge = Digest(FromHex::from_hex(text.strip_prefix(SCHEME_PREFIX)?).ok()?);
-        let signature = keys.sign(&compute_message(committee, &challenge));
+        let signature = keys.sign(&compute_message(membership, &challenge));
         Some(Self { key: keys.get_public_key(), challenge, signature })
     }
 
@@ -44,8 +44,8 @@ impl Credential {
     }
 
     /// Returns whether `key` signed `challenge` for this network.
-    pub fn verify(&self, committee: &Committee) -> bool {
-        self.key.verify(&compute_message(committee, &self.challenge), &self.signature)
+    pub fn verify(&self, membership: &Membership) -> bool {
+        self.key.verify(&compute_message(membership, &self.challenge), &self.signature)
     }
 }
 
@@ -55,6 +55,6 @@ impl fmt::Display for Credential {
     }
 }
 
-fn compute_message(committee: &Committee, challenge: &Digest) -> Digest {
-    Digest::compute(Domain::LedgerCredential, &(committee.network_id(), challenge))
+fn compute_message(membership: &Membership, challenge: &Digest) -> Digest {
+    Digest::compute(Domain::LedgerCredential, &(membership.config.network_id(), challenge))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::LedgerView;
-use crate::{CertificateVerifier, Committee, CutEntry, CutError, Head, MemberSet, SignedHeader};
+use crate::{CertificateVerifier, CutEntry, CutError, Head, MemberSet, Membership, SignedHeader};
 
 /// Evidence that costs a member its bond.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +34,7 @@ impl FraudProof {
     /// Checks the proof. The order of its two halves is irrelevant.
     pub fn verify(
         &self,
-        committee: &Committee,
+        membership: &Membership,
         verifier: &mut CertificateVerifier,
     ) -> Result<(), FraudProofError> {
         if !self.has_conflict() {
@@ -42,11 +42,11 @@ impl FraudProof {
         }
         match self {
             Self::DoubleSpend(headers) => {
-                let is_signed = headers.iter().all(|header| header.verify(committee));
+                let is_signed = headers.iter().all(|header| header.verify(membership));
                 is_signed.then_some(()).ok_or(FraudProofError::InvalidSignature)
             }
             Self::ShrunkTotals(entries) => {
-                entries.iter().try_for_each(|entry| Ok(entry.verify(committee, verifier)?))
+                entries.iter().try_for_each(|entry| Ok(entry.verify(membership, verifier)?))
             }
             Self::ConflictingCertificates(heads) => heads.iter().try_for_each(|head| {
                 let result = verifier.verify_head(head);

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::LedgerStatement;
 use super::api::SettlementQuery;
-use crate::{Digest, Domain, MemberId, Totals};
+use crate::{AccountId, Digest, Domain, Totals};
 
 /// The largest number of settlements in one [`SettlementList`]: a page and its predecessor.
 pub const MAX_SETTLEMENT_LIMIT: u64 = 101;
@@ -77,8 +77,8 @@ pub struct SettledPair {
 
 impl SettledPair {
     /// Returns the [`Settlement::pairs`] of `member`, from each payer's next sequence number and totals.
-    pub fn list_from_chains(chains: &[(u64, Totals)], member: MemberId) -> Vec<Self> {
-        let create_pair = |(counterparty, sent): (MemberId, u64)| {
+    pub fn list_from_chains(chains: &[(u64, Totals)], member: AccountId) -> Vec<Self> {
+        let create_pair = |(counterparty, sent): (AccountId, u64)| {
             let chain = chains.get(counterparty.index());
             let (next_sequence, received) = chain
                 .map_or((0, 0), |(next_sequence, totals)| (*next_sequence, totals.get(member)));

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::api::TransactionStatus;
 use super::{LedgerView, Transaction};
 use crate::crypto::{Signature, Signer};
-use crate::{Committee, Digest, Domain, MemberId};
+use crate::{AccountId, Digest, Domain, Membership};
 
 /// A [`Transaction`] as it is sent to the ledger.
 ///
@@ -13,7 +13,7 @@ use crate::{Committee, Digest, Domain, MemberId};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedTransaction {
     /// The sender and its signature. Only a fraud proof may have none.
-    pub authorization: Option<(MemberId, Signature)>,
+    pub authorization: Option<(AccountId, Signature)>,
     /// A recent block. The ledger refuses the transaction once this block is old and remembers it
     /// until then, so a replay never uses the sender's quota.
     pub reference_height: u64,
@@ -24,35 +24,35 @@ pub struct SignedTransaction {
 impl SignedTransaction {
     /// Signs `transaction` for `sender`.
     pub fn sign(
-        committee: &Committee,
-        sender: MemberId,
+        membership: &Membership,
+        sender: AccountId,
         signer: &dyn Signer,
         reference_height: u64,
         transaction: Transaction,
     ) -> Self {
-        let id = compute_id(committee, Some(sender), reference_height, &transaction);
+        let id = compute_id(membership, Some(sender), reference_height, &transaction);
         Self { authorization: Some((sender, signer.sign(&id))), reference_height, transaction }
     }
 
     /// Returns the sender, which may be out of range.
-    pub fn sender(&self) -> Option<MemberId> {
+    pub fn sender(&self) -> Option<AccountId> {
         self.authorization.map(|(sender, _)| sender)
     }
 
     /// Returns the id, which is also the signed message. It does not cover the signature, so
     /// another encoding of the signature does not make another transaction.
-    pub fn compute_id(&self, committee: &Committee) -> Digest {
-        compute_id(committee, self.sender(), self.reference_height, &self.transaction)
+    pub fn compute_id(&self, membership: &Membership) -> Digest {
+        compute_id(membership, self.sender(), self.reference_height, &self.transaction)
     }
 }
 
 fn compute_id(
-    committee: &Committee,
-    sender: Option<MemberId>,
+    membership: &Membership,
+    sender: Option<AccountId>,
     reference_height: u64,
     transaction: &Transaction,
 ) -> Digest {
-    let message = (committee.network_id(), sender, reference_height, transaction);
+    let message = (membership.config.network_id(), sender, reference_height, transaction);
     Digest::compute(Domain::LedgerTransaction, &message)
 }
 
@@ -102,8 +102,8 @@ pub trait LedgerStatement: BorshSerialize {
     const DOMAIN: Domain;
 
     /// Returns the digest that the ledger signs.
-    fn compute_digest(&self, committee: &Committee) -> Digest {
-        Digest::compute(Self::DOMAIN, &(committee.network_id(), self))
+    fn compute_digest(&self, membership: &Membership) -> Digest {
+        Digest::compute(Self::DOMAIN, &(membership.config.network_id(), self))
     }
 }
 
@@ -136,8 +136,8 @@ pub struct LedgerSigned<T> {
 
 impl<T: LedgerStatement> LedgerSigned<T> {
     /// Signs `value` with the ledger's key.
-    pub fn sign(committee: &Committee, signer: &dyn Signer, value: T) -> Self {
-        Self { signature: signer.sign(&value.compute_digest(committee)), value }
+    pub fn sign(membership: &Membership, signer: &dyn Signer, value: T) -> Self {
+        Self { signature: signer.sign(&value.compute_digest(membership)), value }
     }
 
     /// Returns the signature.
@@ -146,8 +146,13 @@ impl<T: LedgerStatement> LedgerSigned<T> {
     }
 
     /// Returns the value if the signature is valid for the genesis file's `ledger_key`.
-    pub fn verify(self, committee: &Committee) -> Option<T> {
-        let digest = self.value.compute_digest(committee);
-        committee.genesis().ledger_key.verify(&digest, &self.signature).then_some(self.value)
+    pub fn verify(self, membership: &Membership) -> Option<T> {
+        let digest = self.value.compute_digest(membership);
+        membership
+            .config
+            .genesis()
+            .ledger_key
+            .verify(&digest, &self.signature)
+            .then_some(self.value)
     }
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView};
 use crate::crypto::Signature;
-use crate::{Committee, Cut, CutEntry, Domain, MemberId};
+use crate::{AccountId, Cut, CutEntry, Domain, Membership};
 
 /// A request for the latest block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,7 +73,7 @@ impl AcceptedHeads {
     /// Selects the entries of the `accepted` cut of `block` that are above `head_indexes`, which has
     /// at most one index per member.
     pub fn select(block: BlockId, accepted: &Cut, head_indexes: &[u64]) -> Self {
-        let payers = (0..).map(MemberId).zip(head_indexes);
+        let payers = (0..).map(AccountId).zip(head_indexes);
         let ahead = payers.filter(|&(payer, &index)| accepted.get_index(payer) > index);
         Self { block, entries: ahead.filter_map(|(payer, _)| accepted.get_entry(payer)).collect() }
     }
@@ -81,8 +81,12 @@ impl AcceptedHeads {
 
 impl LedgerSigned<AcceptedHeads> {
     /// Returns the entries, if the ledger signed them for the block of `view`.
-    pub fn verify_entries(self, committee: &Committee, view: &LedgerView) -> Option<Vec<CutEntry>> {
-        let heads = self.verify(committee)?;
+    pub fn verify_entries(
+        self,
+        membership: &Membership,
+        view: &LedgerView,
+    ) -> Option<Vec<CutEntry>> {
+        let heads = self.verify(membership)?;
         (heads.block == view.get_block_id()).then_some(heads.entries)
     }
 }
@@ -107,9 +111,9 @@ impl SignedCut {
     }
 
     /// Returns the view and the entries, if the ledger signed both and no accepted head is missing.
-    pub fn verify(self, committee: &Committee) -> Option<(LedgerView, Vec<CutEntry>)> {
-        let view = self.view.verify(committee)?;
-        let entries = self.heads.verify_entries(committee, &view)?;
+    pub fn verify(self, membership: &Membership) -> Option<(LedgerView, Vec<CutEntry>)> {
+        let view = self.view.verify(membership)?;
+        let entries = self.heads.verify_entries(membership, &view)?;
         let head_count = view.accounts.iter().filter(|account| account.accepted_index > 0).count();
         (entries.len() == head_count).then_some((view, entries))
     }

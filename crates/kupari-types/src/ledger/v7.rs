@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::WalletTransfer;
-use crate::MemberId;
+use crate::AccountId;
 use crate::encoding::create_decode_error;
 
 /// Bits of the byte whose lowest bit encodes [`LedgerView::is_halted`](super::LedgerView::is_halted).
@@ -17,8 +17,8 @@ const MAX_SEAL_OUTFLOWS_FLAG: u8 = 4;
 /// The optional end of an encoded view.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ViewSuffix {
-    discarded_funds: Option<(Vec<WalletTransfer>, BTreeMap<MemberId, u128>)>,
-    max_seal_outflows: Option<BTreeMap<MemberId, u128>>,
+    discarded_funds: Option<(Vec<WalletTransfer>, BTreeMap<AccountId, u128>)>,
+    max_seal_outflows: Option<BTreeMap<AccountId, u128>>,
 }
 
 impl ViewSuffix {

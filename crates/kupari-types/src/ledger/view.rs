@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::v7::ViewSuffix;
 use super::{AccountStatus, AccountView, BlockId, Lineage, WalletTransfer, WriterRecord};
-use crate::{Committee, Digest, MemberId};
+use crate::{AccountId, Digest, Membership};
 
 /// The other bits of its byte belong to [`ViewSuffix`].
 const HALTED_FLAG: u8 = 1;
@@ -86,11 +86,11 @@ pub struct BlockStamp {
 
 impl LedgerView {
     /// Returns the state before the first block.
-    pub fn from_genesis(committee: &Committee) -> Self {
-        let accounts = committee.genesis().members.iter().map(|member| AccountView {
+    pub fn from_genesis(membership: &Membership) -> Self {
+        let accounts = membership.config.genesis().members.iter().map(|member| AccountView {
             status: AccountStatus::Active,
             is_slashed: false,
-            wallet: committee.genesis().get_opening_wallet(),
+            wallet: membership.config.genesis().get_opening_wallet(),
             deposited: member.deposit_minor.into(),
             released: 0,
             withdrawn: 0,
@@ -110,7 +110,7 @@ impl LedgerView {
         Self {
             height: 0,
             time_ms: 0,
-            block_digest: *committee.network_id(),
+            block_digest: *membership.config.network_id(),
             checkpoint_height: 0,
             settlement_count: 0,
             is_halted: false,
@@ -124,7 +124,7 @@ impl LedgerView {
     }
 
     /// Returns the account of `member`, which must be in range.
-    pub fn get_account(&self, member: MemberId) -> &AccountView {
+    pub fn get_account(&self, member: AccountId) -> &AccountView {
         &self.accounts[member.index()]
     }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{MAX_BATCH_PAYMENTS, Payment, PaymentList};
 use crate::encoding::create_decode_error;
-use crate::{MAX_MEMBER_COUNT, MemberId};
+use crate::{AccountId, MAX_MEMBER_COUNT};
 
 /// Enough for every member and the ledger.
 const MAX_PAYEE_BITS: u8 = MAX_MEMBER_COUNT.ilog2() as u8 + 1;
@@ -65,7 +65,7 @@ impl PackedPayments {
             let (start, shift) = self.locate_row(offset);
             let row = self.read_word(start) >> shift;
             let amount = (row >> self.payee_bits) as u64 & amount_mask;
-            Payment { payee: MemberId(row as u16 & payee_mask), offset, amount }
+            Payment { payee: AccountId(row as u32 & payee_mask), offset, amount }
         };
         PaymentList::from_sequence_order((0..self.count).map(read_payment).collect())
     }
@@ -110,7 +110,7 @@ mod tests {
             for (max_payee, count) in [(0, 1), (1, 9), (300, 31), (300, 32), (1_024, 700)] {
                 let create_payment = |_| {
                     let amount = rng.random_range(1..=u64::MAX >> (64 - amount_bits));
-                    (MemberId(rng.random_range(0..=max_payee)), amount)
+                    (AccountId(rng.random_range(0..=max_payee)), amount)
                 };
                 let list = PaymentList::new((0..count).map(create_payment));
                 assert!(list.is_complete(count));
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn rows_have_no_offsets_and_no_padding() {
-        let list = PaymentList::new((0..8_000).map(|index| (MemberId(index % 300), 200_000)));
+        let list = PaymentList::new((0..8_000).map(|index| (AccountId(index % 300), 200_000)));
         assert_eq!(list.byte_count(), 8_000 * 5);
         assert_eq!(encode(&PackedPayments::new(&list)).len(), 4 + 8_000 * (9 + 18) / 8);
     }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use crate::crypto::{SecretKeys, Signer};
 use crate::{
-    Batch, Certificate, Committee, Currency, Cut, Digest, Domain, Genesis, Head, Header, MemberId,
-    MerkleTree, Parameters, PaymentList,
+    AccountId, Batch, Certificate, Currency, Cut, Digest, Domain, Genesis, Head, Header,
+    Membership, MerkleTree, Parameters, PaymentList,
 };
 
 /// A committee together with every secret key. The keys are predictable.
 pub struct TestNetwork {
     /// The committee.
-    pub committee: Arc<Committee>,
+    pub membership: Arc<Membership>,
     /// The members' keys, in member order.
     pub keys: Vec<Arc<SecretKeys>>,
     /// The ledger's keys.
@@ -49,8 +49,8 @@ impl TestNetwork {
             },
             members: members.collect(),
         };
-        let committee = Committee::from_verified_keys(genesis).expect("the genesis is valid");
-        Self { committee: Arc::new(committee), keys, ledger_keys }
+        let membership = Membership::from_verified_keys(genesis).expect("the genesis is valid");
+        Self { membership: Arc::new(membership), keys, ledger_keys }
     }
 
     /// Returns a network with the same keys, whose genesis has [`Genesis::FORMAT_VERSION`].
@@ -58,51 +58,61 @@ impl TestNetwork {
         let mut genesis = Genesis {
             format_version: Genesis::FORMAT_VERSION,
             min_bond_minor: Some(Self::BOND),
-            ..self.committee.genesis().clone()
+            ..self.membership.config.genesis().clone()
         };
         genesis.confirm(self.ledger_keys.as_ref());
-        let committee = Committee::from_verified_keys(genesis).expect("the genesis is valid");
-        Self { committee: Arc::new(committee), ..self }
+        let membership = Membership::from_verified_keys(genesis).expect("the genesis is valid");
+        Self { membership: Arc::new(membership), ..self }
     }
 
     /// Signs the batch of `payer` that follows `cut`: a skip if `payments` is empty.
-    pub fn create_batch(&self, cut: &Cut, payer: MemberId, payments: &[(MemberId, u64)]) -> Batch {
+    pub fn create_batch(
+        &self,
+        cut: &Cut,
+        payer: AccountId,
+        payments: &[(AccountId, u64)],
+    ) -> Batch {
         let list = PaymentList::new(payments.iter().copied());
         let header = match payments {
             [] => cut.create_skip_header(payer, 0, [0; 16]),
             _ => cut.create_payment_header(payer, &list, Digest::default()).expect("valid totals"),
         };
-        Batch::new(header.sign(&self.committee, self.keys[payer.index()].as_ref()), list)
+        Batch::new(header.sign(&self.membership, self.keys[payer.index()].as_ref()), list)
     }
 
     /// Signs a `header` without payments.
     pub fn sign_batch(&self, header: Header) -> Batch {
         let keys = self.keys[header.payer.index()].as_ref();
-        Batch::new(header.sign(&self.committee, keys), PaymentList::default())
+        Batch::new(header.sign(&self.membership, keys), PaymentList::default())
     }
 
     /// Certifies `batch` in a bundle of one, with the endorsements of `signers`.
-    pub fn certify(&self, batch: &Batch, signers: &[MemberId]) -> Arc<Head> {
+    pub fn certify(&self, batch: &Batch, signers: &[AccountId]) -> Arc<Head> {
         let tree = MerkleTree::new(vec![*batch.digest()]);
-        let message = Certificate::get_endorsed_message(&self.committee, &tree.root());
+        let message = Certificate::get_endorsed_message(&self.membership, &tree.root());
         let shares: Vec<_> =
             signers.iter().map(|signer| self.keys[signer.index()].endorse(&message)).collect();
         let certificate = Certificate::new(
             tree.root(),
             signers.iter().copied().collect(),
-            self.committee.verifier().aggregate_endorsements(&shares).expect("valid"),
+            self.membership.registry.verifier().aggregate_endorsements(&shares).expect("valid"),
         );
         Arc::new(Head::new(batch, &Arc::new(certificate), &tree, 0))
     }
 
     /// Extends the chain of `payer` in `cut` by a certified batch, without checking funds.
     /// Opens an empty chain with a skip first.
-    pub fn pay(&self, cut: &mut Cut, payer: MemberId, payments: &[(MemberId, u64)]) -> Batch {
+    pub fn pay(&self, cut: &mut Cut, payer: AccountId, payments: &[(AccountId, u64)]) -> Batch {
         if cut.get_index(payer) == 0 && !payments.is_empty() {
             self.pay(cut, payer, &[]);
         }
         let batch = self.create_batch(cut, payer, payments);
-        let quorum: Vec<_> = self.committee.members().take(self.committee.quorum_size()).collect();
+        let quorum: Vec<_> = self
+            .membership
+            .registry
+            .accounts()
+            .take(self.membership.committee.quorum_size())
+            .collect();
         cut.apply_batch(&batch, self.certify(&batch, &quorum));
         batch
     }

@@ -6,7 +6,7 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::format3::ChainError::*;
 use kupari_types::format3::*;
 use kupari_types::testing::fuzz_decoder;
-use kupari_types::{MAX_GENERATION, MemberId};
+use kupari_types::{AccountId, MAX_GENERATION};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -158,11 +158,11 @@ fn indexes_and_sequence_numbers_do_not_overflow() {
 #[test]
 fn old_format_chain_continues_with_a_skip_or_a_seal() {
     let (network, mut cut) = create_old_format_cut();
-    let last_payer_digest = *cut.get_head_digest(MemberId(1));
-    let unsealed = Tip::from_old_format(&cut.get_tip(MemberId(1)));
-    let old_seal = network.sign_batch(cut.get_tip(MemberId(1)).create_seal_header(1, 3));
-    cut.apply_batch(&old_seal, network.certify(&old_seal, &[MemberId(0)]));
-    let sealed = Tip::from_old_format(&cut.get_tip(MemberId(1)));
+    let last_payer_digest = *cut.get_head_digest(AccountId(1));
+    let unsealed = Tip::from_old_format(&cut.get_tip(AccountId(1)));
+    let old_seal = network.sign_batch(cut.get_tip(AccountId(1)).create_seal_header(1, 3));
+    cut.apply_batch(&old_seal, network.certify(&old_seal, &[AccountId(0)]));
+    let sealed = Tip::from_old_format(&cut.get_tip(AccountId(1)));
     for (parent, first_sequence) in [(unsealed, 3), (sealed, 3 + 8_912_896)] {
         assert_eq!(get_rows_error(&parent, &[], &LIMITS), Some(MissingSession));
         assert_eq!(parent.derive_child(Content::Empty, 20, &LIMITS).err(), Some(MissingSession));

@@ -2,7 +2,7 @@
 
 use kupari_types::format3::*;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, Digest, MemberId, Remittance};
+use kupari_types::{AccountId, Cut, Digest, Remittance};
 
 pub const PAYER: AccountId = AccountId(1);
 pub const NETWORK_ID: Digest = Digest([7; 32]);
@@ -24,8 +24,8 @@ pub fn open_session() -> Tip {
 
 pub fn create_old_format_cut() -> (TestNetwork, Cut) {
     let network = TestNetwork::new(4, 1_000);
-    let mut cut = Cut::new(&network.committee);
-    network.pay(&mut cut, MemberId(1), &[(MemberId(2), 30), (MemberId(4), 5)]);
+    let mut cut = Cut::new(&network.membership);
+    network.pay(&mut cut, AccountId(1), &[(AccountId(2), 30), (AccountId(4), 5)]);
     (network, cut)
 }
 

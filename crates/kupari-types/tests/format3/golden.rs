@@ -1,6 +1,6 @@
 //! Compares the encodings with those of the independent `scripts/create-format-3-vectors.py`.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::encode;
 use kupari_types::format3::*;
 
@@ -21,7 +21,7 @@ fn encodings_match_the_golden_vectors() {
         ancestors.append_leaf(tip.header().unwrap().compute_digest());
     }
     let (_, cut) = create_old_format_cut();
-    let old_tip = Tip::from_old_format(&cut.get_tip(MemberId(1)));
+    let old_tip = Tip::from_old_format(&cut.get_tip(AccountId(1)));
     let encode_header = |tip: &Tip| encode(tip.header().unwrap());
     let encode_totals_root = |pair_count: u32| {
         let pairs: Vec<_> = (0..pair_count).map(|payee| (AccountId(payee << 25), 1)).collect();
@@ -41,7 +41,7 @@ fn encodings_match_the_golden_vectors() {
         ("failed_ids", encode(&create_failed_ids())),
         ("totals_root_64", encode_totals_root(64)),
         ("totals_root_65", encode_totals_root(65)),
-        ("old_parent_digest", encode(cut.get_head_digest(MemberId(1)))),
+        ("old_parent_digest", encode(cut.get_head_digest(AccountId(1)))),
         ("skip_after_old_parent", encode_header(&extend_tip(&old_tip, SKIP))),
     ];
     let expected: Vec<_> =

@@ -3,7 +3,7 @@
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, BatchError, Cut, CutEntry, Digest, Head, Header, MAX_SKIPPED_SEQUENCES, MemberId,
+    AccountId, Batch, BatchError, Cut, CutEntry, Digest, Head, Header, MAX_SKIPPED_SEQUENCES,
     Payment, PaymentList, SignedHeader,
 };
 
@@ -21,14 +21,14 @@ fn modify_header(batch: &Batch, modify: impl FnOnce(&mut Header)) -> Batch {
 fn each_modified_header_field_is_rejected() {
     let network = create_network();
     let cut = create_opened_cut(&network);
-    let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5), (MemberId(1), 7)]);
+    let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5), (AccountId(1), 7)]);
     assert_eq!(cut.check_extension(&batch), Ok(()));
-    assert!(Batch::verify_signatures(&network.committee, [&batch]));
+    assert!(Batch::verify_signatures(&network.membership, [&batch]));
     let cases: [(Modification, BatchError); 12] = [
         (|header| header.session = Some(1), BatchError::InvalidSession),
         (|header| header.session = None, BatchError::InvalidSession),
-        (|header| header.payer = MemberId(4), BatchError::UnknownPayer),
-        (|header| header.payer = MemberId(1), BatchError::NotNext),
+        (|header| header.payer = AccountId(4), BatchError::UnknownPayer),
+        (|header| header.payer = AccountId(1), BatchError::NotNext),
         (|header| header.index = u64::MAX, BatchError::NotNext),
         (|header| header.first_sequence += 1, BatchError::NotNext),
         (|header| header.previous = Digest::default(), BatchError::NotNext),
@@ -41,14 +41,14 @@ fn each_modified_header_field_is_rejected() {
     for (modify, expected) in cases {
         let modified = modify_header(&batch, modify);
         assert_eq!(cut.check_extension(&modified), Err(expected));
-        assert!(!Batch::verify_signatures(&network.committee, [&batch, &modified]));
+        assert!(!Batch::verify_signatures(&network.membership, [&batch, &modified]));
     }
 }
 
 #[test]
 fn chain_must_open_with_a_skip() {
     let network = create_network();
-    let cut = Cut::new(&network.committee);
+    let cut = Cut::new(&network.membership);
     let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
     assert_eq!(cut.check_extension(&batch), Err(BatchError::InvalidSession));
 }
@@ -59,7 +59,7 @@ fn header_without_a_session_follows_only_its_own_kind() {
     let create_old_skip = |cut: &Cut| {
         network.sign_batch(Header { session: None, ..cut.create_skip_header(PAYER, 0, [1; 16]) })
     };
-    let mut cut = Cut::new(&network.committee);
+    let mut cut = Cut::new(&network.membership);
     let old_skip = create_old_skip(&cut);
     cut.apply_batch(&old_skip, network.certify(&old_skip, &QUORUM));
     let old_payment = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
@@ -76,7 +76,7 @@ fn seal_certifies_its_previous_header_and_is_followed_by_a_skip() {
     let mut cut = create_opened_cut(&network);
     let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
     let tip = cut.get_tip(PAYER).check_extension(&batch).unwrap();
-    let sign_seal = |keys| Head::sign_seal(&network.committee, keys, tip.create_seal_header(1, 9));
+    let sign_seal = |keys| Head::sign_seal(&network.membership, keys, tip.create_seal_header(1, 9));
     let (seal, mut verifier) = (sign_seal(network.ledger_keys.as_ref()), create_verifier(&network));
     assert_eq!(decode::<Head>(&encode(&seal)).unwrap(), seal);
     assert_eq!(verifier.verify_head(&seal.certify_previous(batch.header()).unwrap()), Ok(()));
@@ -85,7 +85,7 @@ fn seal_certifies_its_previous_header_and_is_followed_by_a_skip() {
     assert!(verifier.verify_head(&network.certify(&endorsed_seal, &QUORUM)).is_err());
 
     let entry = CutEntry { head: seal.into(), totals: tip.totals().clone().into() };
-    assert_eq!(entry.verify(&network.committee, &mut verifier), Ok(()));
+    assert_eq!(entry.verify(&network.membership, &mut verifier), Ok(()));
     assert!(cut.merge_entry(&entry));
     let payment = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
     assert_eq!(cut.check_extension(&payment), Err(BatchError::InvalidSession));
@@ -116,7 +116,7 @@ fn malformed_payment_lists_are_rejected_although_the_header_commits_to_them() {
     // Each payment is (payee, offset, amount).
     let check = |fields: &[u8]| {
         let rows = fields.chunks(3).map(|row| Payment {
-            payee: MemberId(row[0].into()),
+            payee: AccountId(row[0].into()),
             offset: row[1].into(),
             amount: row[2].into(),
         });
@@ -139,9 +139,9 @@ fn overflowing_total_and_unknown_payee_are_rejected() {
     let opened = create_opened_cut(&network);
     let mut cut = opened.clone();
     network.pay(&mut cut, PAYER, &[(PAYEE, u64::MAX)]);
-    let next = network.create_batch(&cut, PAYER, &[(MemberId(1), 1)]);
+    let next = network.create_batch(&cut, PAYER, &[(AccountId(1), 1)]);
     let larger = TestNetwork::new(6, 1);
-    for payment in [(PAYEE, 1), (MemberId(5), 1)] {
+    for payment in [(PAYEE, 1), (AccountId(5), 1)] {
         let payments = PaymentList::new([payment]);
         assert_eq!(cut.create_payment_header(PAYER, &payments, Digest::default()), None);
         let valid = larger.create_batch(&create_opened_cut(&larger), PAYER, &[payment]);

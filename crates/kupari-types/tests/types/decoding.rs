@@ -26,7 +26,7 @@ fn fuzz_batch() {
     fuzz_decoder(&create_receipt(&network).0, |batch: Batch| {
         batch.payments().select_chunks(PAYEE);
         let is_extension = cut.check_extension(&batch).is_ok();
-        assert!(!(is_extension && Batch::verify_signatures(&network.committee, [&batch])));
+        assert!(!(is_extension && Batch::verify_signatures(&network.membership, [&batch])));
     });
 }
 
@@ -47,7 +47,7 @@ fn fuzz_cut_entry() {
     let (mut cut, mut verifier) = (create_opened_cut(&network), create_verifier(&network));
     network.pay(&mut cut, PAYER, &[(PAYEE, 300)]);
     fuzz_decoder(&cut.get_entry(PAYER).unwrap(), |entry: CutEntry| {
-        assert!(entry.verify(&network.committee, &mut verifier).is_err());
+        assert!(entry.verify(&network.membership, &mut verifier).is_err());
     });
 }
 
@@ -59,8 +59,11 @@ fn fuzz_ledger_types() {
     let proof = FraudProof::ShrunkTotals(Box::new([entry.clone(), entry.clone()]));
     fuzz_decoder(&Transaction::SubmitCheckpoint { entries: vec![entry], locks }, drop);
     fuzz_decoder(&Transaction::SubmitFraudProof(proof), drop);
-    fuzz_decoder(&Transaction::Deposit { id: *network.committee.network_id(), amount: 5 }, drop);
-    fuzz_decoder(&LedgerView::from_genesis(&network.committee), drop);
+    fuzz_decoder(
+        &Transaction::Deposit { id: *network.membership.config.network_id(), amount: 5 },
+        drop,
+    );
+    fuzz_decoder(&LedgerView::from_genesis(&network.membership), drop);
 }
 
 #[test]
@@ -68,7 +71,7 @@ fn fuzz_compact_batch() {
     let network = create_network();
     let cut = create_opened_cut(&network);
     fuzz_decoder(&CompactBatch::new(&create_receipt(&network).0), |compact| {
-        if network.committee.contains(compact.payer()) {
+        if network.membership.registry.contains(compact.payer()) {
             let _ = cut.check_extension(&compact.expand(&cut));
         }
     });

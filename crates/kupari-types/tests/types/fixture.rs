@@ -2,25 +2,25 @@
 
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, CertificateVerifier, Cut, HeaderBody, MemberId, PaymentList, Receipt, Remittance,
+    AccountId, Batch, CertificateVerifier, Cut, HeaderBody, PaymentList, Receipt, Remittance,
     RemittanceLayout, RemittanceSet,
 };
 
-pub const PAYER: MemberId = MemberId(0);
-pub const PAYEE: MemberId = MemberId(2);
-pub const QUORUM: [MemberId; 3] = [MemberId(0), MemberId(1), MemberId(2)];
+pub const PAYER: AccountId = AccountId(0);
+pub const PAYEE: AccountId = AccountId(2);
+pub const QUORUM: [AccountId; 3] = [AccountId(0), AccountId(1), AccountId(2)];
 
 pub fn create_network() -> TestNetwork {
     TestNetwork::new(4, 1_000_000)
 }
 
 pub fn create_verifier(network: &TestNetwork) -> CertificateVerifier {
-    CertificateVerifier::new(network.committee.clone(), 16)
+    CertificateVerifier::new(network.membership.clone(), 16)
 }
 
 /// Returns a cut in which the chain of `PAYER` has only its opening skip.
 pub fn create_opened_cut(network: &TestNetwork) -> Cut {
-    let mut cut = Cut::new(&network.committee);
+    let mut cut = Cut::new(&network.membership);
     network.pay(&mut cut, PAYER, &[]);
     cut
 }
@@ -37,7 +37,7 @@ pub fn create_receipt_after(
     cut: &Cut,
     layout: RemittanceLayout,
 ) -> (Batch, Receipt) {
-    let payees = || (0..210).map(|offset| MemberId(1 + offset % 3));
+    let payees = || (0..210).map(|offset| AccountId(1 + offset % 3));
     let payments = PaymentList::new(payees().zip(1..));
     let remittances: Vec<_> =
         (0..210).map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned())).collect();
@@ -46,7 +46,7 @@ pub fn create_receipt_after(
     if let HeaderBody::Payments { layout: named_layout, .. } = &mut header.body {
         *named_layout = layout;
     }
-    let batch = Batch::new(header.sign(&network.committee, network.keys[0].as_ref()), payments);
+    let batch = Batch::new(header.sign(&network.membership, network.keys[0].as_ref()), payments);
     let receipt = Receipt {
         certified: network.certify(&batch, &QUORUM).certified.clone(),
         signature: batch.signed().signature,

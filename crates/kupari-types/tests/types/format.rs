@@ -10,7 +10,7 @@ use crate::fixture::{PAYER, QUORUM, create_network, create_receipt_after, create
 /// Describes a chain whose first skip has `session`.
 fn describe_formats(session: Option<u64>, layout: RemittanceLayout) -> String {
     let network = create_network();
-    let mut cut = Cut::new(&network.committee);
+    let mut cut = Cut::new(&network.membership);
     let skip = network.sign_batch(Header { session, ..cut.create_skip_header(PAYER, 0, [0; 16]) });
     assert_eq!(cut.check_extension(&skip), Ok(()));
     cut.apply_batch(&skip, network.certify(&skip, &QUORUM));
@@ -23,7 +23,7 @@ fn describe_formats(session: Option<u64>, layout: RemittanceLayout) -> String {
     format!(
         "network_id {}\nsigned_header {}\ncertificate {}\nskip_cut_entry {}\n\
          batch_sha256 {}\nreceipt_sha256 {}\n",
-        network.committee.network_id(),
+        network.membership.config.network_id(),
         hex::encode(encode(batch.signed())),
         hex::encode(encode(&receipt.certified.certificate)),
         hex::encode(encode(&cut.get_entry(PAYER).unwrap())),

@@ -4,7 +4,7 @@ use kupari_types::GenesisError::*;
 use kupari_types::RemittanceLayout::{Indexed, Sorted};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, CertificateError, Committee, Cut, Genesis, Header};
+use kupari_types::{Batch, CertificateError, Cut, Genesis, Header, Membership};
 
 use crate::fixture::*;
 
@@ -12,10 +12,10 @@ use crate::fixture::*;
 fn issuer_signature_is_required_and_covers_every_amount_and_term() {
     let network = create_network().with_current_genesis();
     let get_error = |modify: &dyn Fn(&mut Genesis)| {
-        let mut genesis = network.committee.genesis().clone();
+        let mut genesis = network.membership.config.genesis().clone();
         modify(&mut genesis);
-        let error = Committee::new(genesis.clone()).err();
-        assert_eq!(Committee::from_verified_keys(genesis).err(), error);
+        let error = Membership::new(genesis.clone()).err();
+        assert_eq!(Membership::from_verified_keys(genesis).err(), error);
         error
     };
     assert_eq!(get_error(&|_| ()), None);
@@ -47,12 +47,12 @@ fn issuer_signature_is_required_and_covers_every_amount_and_term() {
 #[test]
 fn bond_below_the_minimum_is_invalid_even_with_the_issuer_signature() {
     let network = create_network().with_current_genesis();
-    let mut genesis = network.committee.genesis().clone();
+    let mut genesis = network.membership.config.genesis().clone();
     let (bond_minor, min_bond_minor) = (TestNetwork::BOND - 1, TestNetwork::BOND);
     genesis.members[3].bond_minor = bond_minor;
     genesis.confirm(network.ledger_keys.as_ref());
     let expected = InsufficientBond { member: "member-3".to_owned(), bond_minor, min_bond_minor };
-    assert_eq!(Committee::new(genesis).err(), Some(expected));
+    assert_eq!(Membership::new(genesis).err(), Some(expected));
 }
 
 #[test]
@@ -61,8 +61,8 @@ fn legacy_header_formats_verify_only_in_a_legacy_network() {
         [(create_network(), true), (create_network().with_current_genesis(), false)]
     {
         let check_batch = |batch: &Batch, is_allowed: bool| {
-            assert_eq!(batch.signed().verify(&network.committee), is_allowed);
-            assert_eq!(Batch::verify_signatures(&network.committee, [batch]), is_allowed);
+            assert_eq!(batch.signed().verify(&network.membership), is_allowed);
+            assert_eq!(Batch::verify_signatures(&network.membership, [batch]), is_allowed);
             let head = network.certify(batch, &QUORUM);
             let expected = is_allowed.then_some(()).ok_or(CertificateError::LegacyHeaderFormat);
             assert_eq!(create_verifier(&network).verify_head(&head), expected);
@@ -75,7 +75,7 @@ fn legacy_header_formats_verify_only_in_a_legacy_network() {
             check_batch(&batch, is_allowed);
             assert_eq!(receipt.verify(&mut create_verifier(&network)).is_ok(), is_allowed);
         }
-        let skip = Cut::new(&network.committee).create_skip_header(PAYER, 0, [0; 16]);
+        let skip = Cut::new(&network.membership).create_skip_header(PAYER, 0, [0; 16]);
         check_batch(&network.sign_batch(Header { session: None, ..skip }), is_legacy);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{
-    CertificateError, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt, ReceiptError,
+    AccountId, CertificateError, HeaderBody, MerkleTree, PaymentList, Receipt, ReceiptError,
     Remittance, RemittanceGroup, RemittanceLayout, RemittanceProof,
 };
 
@@ -46,7 +46,7 @@ fn each_modified_field_is_rejected() {
     let not_in_bundle = CertificateError::NotInBundle.into();
     let invalid_aggregate = CertificateError::InvalidAggregate.into();
     let cases: [(Modification, ReceiptError); 18] = [
-        (|receipt| receipt.certified.header.payer = MemberId(1), not_in_bundle),
+        (|receipt| receipt.certified.header.payer = AccountId(1), not_in_bundle),
         (|receipt| receipt.certified.header.first_sequence += 1, not_in_bundle),
         (|receipt| receipt.certified.proof.leaf_count += 1, not_in_bundle),
         (|receipt| Arc::make_mut(&mut receipt.certified.certificate).root.0[0] ^= 1, not_in_bundle),
@@ -55,7 +55,7 @@ fn each_modified_field_is_rejected() {
             invalid_aggregate,
         ),
         (|receipt| receipt.certified.header.body = HeaderBody::Skip { nonce: [0; 16] }, Empty),
-        (|receipt| receipt.payee = MemberId(0), Empty),
+        (|receipt| receipt.payee = AccountId(0), Empty),
         (|receipt| receipt.chunks.clear(), Empty),
         (
             |receipt| receipt.chunks[0].payments = PaymentList::new([(receipt.payee, 9)]),
@@ -65,7 +65,7 @@ fn each_modified_field_is_rejected() {
         (|receipt| receipt.chunks.insert(0, receipt.chunks[0].clone()), InvalidPayments),
         (|receipt| drop(receipt.chunks.remove(1)), InvalidPayments),
         (|receipt| drop(receipt.chunks.remove(0)), InvalidRemittances),
-        (|receipt| receipt.payee = MemberId(1), InvalidRemittances),
+        (|receipt| receipt.payee = AccountId(1), InvalidRemittances),
         (|receipt| get_group(receipt).salt[0] ^= 1, InvalidRemittances),
         (|receipt| get_group(receipt).remittances.swap(0, 1), InvalidRemittances),
         (|receipt| get_group(receipt).remittances[0].id.push('x'), InvalidRemittances),

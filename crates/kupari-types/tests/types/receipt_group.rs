@@ -6,15 +6,15 @@ use kupari_types::crypto::Signer;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, Certificate, Cut, Head, HeaderBody, MAX_BATCH_PAYMENTS, MemberId, MerkleTree,
+    AccountId, Batch, Certificate, Cut, Head, HeaderBody, MAX_BATCH_PAYMENTS, MerkleTree,
     PaymentList, Receipt, ReceiptGroup, Remittance, RemittanceLayout, RemittanceSet,
 };
 use sha2::{Digest, Sha256};
 
 use crate::fixture::create_verifier;
 
-const MEMBER_COUNT: u16 = 13;
-const PAYEE: MemberId = MemberId(0);
+const MEMBER_COUNT: u32 = 13;
+const PAYEE: AccountId = AccountId(0);
 
 /// Returns the receipts of `PAYEE` from one bundle. Payer `i` sends `i * i` payments to up to three
 /// payees, and payer 5 withholds its remittances.
@@ -23,12 +23,12 @@ fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
 }
 
 /// Like [`create_receipts`]. The headers are of version 1 unless their payer `has_session`.
-fn create_receipts_with(network: &TestNetwork, has_session: fn(u16) -> bool) -> Vec<Receipt> {
-    let mut cut = Cut::new(&network.committee);
-    let create_batch = |payer: u16| {
+fn create_receipts_with(network: &TestNetwork, has_session: fn(u32) -> bool) -> Vec<Receipt> {
+    let mut cut = Cut::new(&network.membership);
+    let create_batch = |payer: u32| {
         let payees = || {
             (0..payer * payer)
-                .map(|index| MemberId([0, payer + 1, MEMBER_COUNT][index as usize % 3]))
+                .map(|index| AccountId([0, payer + 1, MEMBER_COUNT][index as usize % 3]))
         };
         let payments = PaymentList::new(payees().zip(1..));
         let remittances: Vec<_> = (0..payer * payer)
@@ -38,26 +38,27 @@ fn create_receipts_with(network: &TestNetwork, has_session: fn(u16) -> bool) -> 
         let layout = if is_indexed { RemittanceLayout::Indexed } else { RemittanceLayout::Sorted };
         let set =
             RemittanceSet::with_layout(layout, &[payer as u8; 16], payees().zip(&remittances));
-        let mut skip = cut.create_skip_header(MemberId(payer), 0, [0; 16]);
+        let mut skip = cut.create_skip_header(AccountId(payer), 0, [0; 16]);
         skip.session = skip.session.filter(|_| has_session(payer));
         let skip = network.sign_batch(skip);
         cut.apply_batch(&skip, network.certify(&skip, &[PAYEE]));
-        let mut header = cut.create_payment_header(MemberId(payer), &payments, set.root()).unwrap();
+        let mut header =
+            cut.create_payment_header(AccountId(payer), &payments, set.root()).unwrap();
         if let HeaderBody::Payments { layout: named_layout, .. } = &mut header.body {
             *named_layout = layout;
         }
-        let signed = header.sign(&network.committee, network.keys[usize::from(payer)].as_ref());
+        let signed = header.sign(&network.membership, network.keys[payer as usize].as_ref());
         let proof = set.into_proofs().next().filter(|_| payer != 5).map(|(_, proof)| proof);
         (Batch::new(signed, payments), proof)
     };
     let batches: Vec<_> = (1..MEMBER_COUNT).map(create_batch).collect();
     let tree = MerkleTree::new(batches.iter().map(|(batch, _)| *batch.digest()).collect());
-    let message = Certificate::get_endorsed_message(&network.committee, &tree.root());
+    let message = Certificate::get_endorsed_message(&network.membership, &tree.root());
     let shares: Vec<_> = network.keys.iter().map(|key| key.endorse(&message)).collect();
     let certificate = Arc::new(Certificate::new(
         tree.root(),
-        network.committee.members().collect(),
-        network.committee.verifier().aggregate_endorsements(&shares).unwrap(),
+        network.membership.registry.accounts().collect(),
+        network.membership.registry.verifier().aggregate_endorsements(&shares).unwrap(),
     ));
     let create_receipt = |(leaf_index, (batch, remittances)): (usize, (Batch, _))| {
         let head = Head::new(&batch, &certificate, &tree, leaf_index);
@@ -74,7 +75,7 @@ fn create_group<'a>(mut receipts: impl Iterator<Item = &'a Receipt>) -> ReceiptG
 
 #[test]
 fn decoded_receipts_are_equal_and_verify() {
-    let network = TestNetwork::new(MEMBER_COUNT.into(), 1_000_000);
+    let network = TestNetwork::new(MEMBER_COUNT as usize, 1_000_000);
     let receipts = create_receipts(&network);
     for (first_index, step) in (0..receipts.len()).flat_map(|a| (1..6).map(move |b| (a, b))) {
         let group = create_group(receipts[first_index..].iter().step_by(step));
@@ -88,7 +89,7 @@ fn decoded_receipts_are_equal_and_verify() {
 #[test]
 fn encoding_is_unchanged_and_much_smaller_than_the_receipts() {
     let receipts =
-        create_receipts_with(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000), |_| false);
+        create_receipts_with(&TestNetwork::new(MEMBER_COUNT as usize, 1_000_000), |_| false);
     let bytes = encode(&create_group(receipts.iter()));
     assert!(bytes.len() < encode(&receipts).len() * 6 / 10);
     assert_eq!(
@@ -99,10 +100,10 @@ fn encoding_is_unchanged_and_much_smaller_than_the_receipts() {
 
 #[test]
 fn receipt_that_cannot_share_the_encoding_is_not_added() {
-    let receipts = create_receipts(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000));
+    let receipts = create_receipts(&TestNetwork::new(MEMBER_COUNT as usize, 1_000_000));
     let mut other_certificate = receipts[2].clone();
     Arc::make_mut(&mut other_certificate.certified.certificate).aggregate.0[9] ^= 1;
-    let other_payee = Receipt { payee: MemberId(4), ..receipts[2].clone() };
+    let other_payee = Receipt { payee: AccountId(4), ..receipts[2].clone() };
     let chunks = PaymentList::new([(PAYEE, 1); MAX_BATCH_PAYMENTS]).select_chunks(PAYEE);
     let full_batch = Receipt { chunks, ..receipts[2].clone() };
     let mut group = ReceiptGroup::new(receipts[1].clone());
@@ -114,7 +115,7 @@ fn receipt_that_cannot_share_the_encoding_is_not_added() {
 
 #[test]
 fn mutated_encoding_never_yields_other_valid_receipts() {
-    let network = TestNetwork::new(MEMBER_COUNT.into(), 1_000_000);
+    let network = TestNetwork::new(MEMBER_COUNT as usize, 1_000_000);
     let group = create_group(create_receipts(&network)[2..5].iter());
     let (bytes, mut verifier) = (encode(&group), create_verifier(&network));
     let mut decoded_count = 0;

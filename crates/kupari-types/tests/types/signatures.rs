@@ -4,7 +4,7 @@ use blst::min_sig as bls;
 use kupari_types::crypto::{Endorsement, EndorsementKey, PublicKey, Signature, Signer};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Certificate, CertificateError, Committee, Digest, Genesis, GenesisError, MemberId, MemberSet,
+    AccountId, Certificate, CertificateError, Digest, Genesis, GenesisError, MemberSet, Membership,
 };
 
 use crate::fixture::{QUORUM, create_network, create_verifier};
@@ -70,16 +70,16 @@ fn create_torsion_point() -> Endorsement {
     Endorsement(product.to_signature().compress())
 }
 
-fn create_share(network: &TestNetwork, signer: MemberId) -> Endorsement {
-    let message = Certificate::get_endorsed_message(&network.committee, &ROOT);
+fn create_share(network: &TestNetwork, signer: AccountId) -> Endorsement {
+    let message = Certificate::get_endorsed_message(&network.membership, &ROOT);
     network.keys[signer.index()].endorse(&message)
 }
 
 fn add_shares(network: &TestNetwork, shares: &[Endorsement]) -> Endorsement {
-    network.committee.verifier().aggregate_endorsements(shares).unwrap()
+    network.membership.registry.verifier().aggregate_endorsements(shares).unwrap()
 }
 
-fn create_certificate(network: &TestNetwork, signers: &[MemberId]) -> Certificate {
+fn create_certificate(network: &TestNetwork, signers: &[AccountId]) -> Certificate {
     let shares: Vec<_> = signers.iter().map(|&signer| create_share(network, signer)).collect();
     let aggregate = add_shares(network, &shares);
     Certificate::new(ROOT, signers.iter().copied().collect(), aggregate)
@@ -87,20 +87,20 @@ fn create_certificate(network: &TestNetwork, signers: &[MemberId]) -> Certificat
 
 fn assert_first_key_is_rejected(genesis: Genesis) {
     let expected = GenesisError::InvalidKey { member: "member-0".to_owned() };
-    assert_eq!(Committee::new(genesis).err(), Some(expected));
+    assert_eq!(Membership::new(genesis).err(), Some(expected));
 }
 
 #[test]
 fn rogue_key_would_forge_a_certificate_and_is_rejected() {
     let network = create_network();
-    let mut genesis = network.committee.genesis().clone();
+    let mut genesis = network.membership.config.genesis().clone();
     let [own, second, third] = [0, 1, 2].map(|index| genesis.members[index].endorsement_key.0);
     let terms = [own, negate_point(second), negate_point(third)]
         .map(|key| bls::PublicKey::uncompress(&key).unwrap());
     let rogue = bls::AggregatePublicKey::aggregate(&terms.each_ref(), false).unwrap();
     genesis.members[0].endorsement_key = EndorsementKey(rogue.to_public_key().compress());
 
-    let unchecked = Committee::from_verified_keys(genesis.clone()).unwrap();
+    let unchecked = Membership::from_verified_keys(genesis.clone()).unwrap();
     let aggregate = network.keys[0].endorse(&Certificate::get_endorsed_message(&unchecked, &ROOT));
     let forged = Certificate::new(ROOT, QUORUM.into_iter().collect(), aggregate);
     assert_eq!(forged.verify(&unchecked), Ok(()));
@@ -110,7 +110,7 @@ fn rogue_key_would_forge_a_certificate_and_is_rejected() {
 #[test]
 fn genesis_rejects_infinity_and_off_subgroup_points() {
     let network = create_network();
-    let member = &network.committee.genesis().members[0];
+    let member = &network.membership.config.genesis().members[0];
     let off_subgroup_key = (1..)
         .map(|x| encode_point::<96>(0x80, x))
         .find(|key| bls::PublicKey::uncompress(key).is_ok_and(|key| key.validate().is_err()));
@@ -123,7 +123,7 @@ fn genesis_rejects_infinity_and_off_subgroup_points() {
         (member.endorsement_key.0, Endorsement(create_infinity())),
         ([0xff; 96], member.proof_of_possession),
     ] {
-        let mut genesis = network.committee.genesis().clone();
+        let mut genesis = network.membership.config.genesis().clone();
         genesis.members[0].endorsement_key = EndorsementKey(key);
         genesis.members[0].proof_of_possession = proof;
         assert_first_key_is_rejected(genesis);
@@ -148,17 +148,17 @@ fn certificate_rejects_infinity_and_off_subgroup_aggregates() {
 fn certificate_needs_exactly_its_signers_and_a_quorum() {
     let network = create_network();
     assert_eq!(
-        create_certificate(&network, &QUORUM[..2]).verify(&network.committee),
+        create_certificate(&network, &QUORUM[..2]).verify(&network.membership),
         Err(CertificateError::NoQuorum { signer_count: 2, quorum_size: 3 })
     );
     let valid = create_certificate(&network, &QUORUM);
     for signers in [&[0, 1, 3][..], &[0, 1, 2, 3], &[0, 1, 2, 4], &[0, 1, 1023]] {
-        let signers: MemberSet = signers.iter().copied().map(MemberId).collect();
-        let result = Certificate { signers, ..valid.clone() }.verify(&network.committee);
+        let signers: MemberSet = signers.iter().copied().map(AccountId).collect();
+        let result = Certificate { signers, ..valid.clone() }.verify(&network.membership);
         assert_eq!(result, Err(CertificateError::InvalidAggregate));
     }
     let other_network = TestNetwork::new(4, 1);
-    assert_eq!(valid.verify(&other_network.committee), Err(CertificateError::InvalidAggregate));
+    assert_eq!(valid.verify(&other_network.membership), Err(CertificateError::InvalidAggregate));
 }
 
 #[test]
@@ -167,10 +167,10 @@ fn cancelling_shares_are_invalid_alone_and_cannot_replace_a_signer() {
     let [first, second, third] = QUORUM.map(|signer| create_share(&network, signer));
     let shifted = [add_shares(&network, &[first, third]), Endorsement(negate_point(third.0))];
     let shifted = [shifted[0], add_shares(&network, &[second, shifted[1]])];
-    let message = Certificate::get_endorsed_message(&network.committee, &ROOT);
-    let verify = |signers: &[MemberId], shares: &[Endorsement]| {
+    let message = Certificate::get_endorsed_message(&network.membership, &ROOT);
+    let verify = |signers: &[AccountId], shares: &[Endorsement]| {
         let (signers, sum) = (signers.iter().copied().collect(), add_shares(&network, shares));
-        network.committee.verifier().verify_aggregate(&signers, &message, &sum)
+        network.membership.registry.verifier().verify_aggregate(&signers, &message, &sum)
     };
     assert!(!verify(&QUORUM[..1], &shifted[..1]));
     assert!(!verify(&QUORUM[1..2], &shifted[1..]));
@@ -182,13 +182,13 @@ fn cancelling_shares_are_invalid_alone_and_cannot_replace_a_signer() {
 #[test]
 fn batch_of_aggregates_is_valid_only_if_each_is() {
     let network = create_network();
-    let message = Certificate::get_endorsed_message(&network.committee, &ROOT);
+    let message = Certificate::get_endorsed_message(&network.membership, &ROOT);
     let [first, second] =
-        [[0, 1, 2], [1, 2, 3]].map(|signers| create_certificate(&network, &signers.map(MemberId)));
+        [[0, 1, 2], [1, 2, 3]].map(|signers| create_certificate(&network, &signers.map(AccountId)));
     let verify = |aggregates: [Endorsement; 2]| {
         let items =
             [(&first.signers, message, aggregates[0]), (&second.signers, message, aggregates[1])];
-        network.committee.verifier().verify_aggregates(&items)
+        network.membership.registry.verifier().verify_aggregates(&items)
     };
     assert!(verify([first.aggregate, second.aggregate]));
     // The sum is unchanged, so only the random scalars reject this.
@@ -203,20 +203,28 @@ fn batch_of_aggregates_is_valid_only_if_each_is() {
 fn genesis_rejects_small_order_signing_keys() {
     let network = create_network();
     for point in iter_small_order_points() {
-        let mut genesis = network.committee.genesis().clone();
+        let mut genesis = network.membership.config.genesis().clone();
         genesis.members[0].signing_key = PublicKey(point);
         assert_first_key_is_rejected(genesis);
     }
 }
 
 /// Returns the verdict on a signature by member 0, after checking that every method agrees on it.
-fn get_common_verdict(network: &TestNetwork, committee: &Committee, signature: Signature) -> bool {
-    let verdict = committee.genesis().members[0].signing_key.verify(&ROOT, &signature);
-    let item = (MemberId(0), ROOT, signature);
-    let valid_item = (MemberId(1), ROOT, network.keys[1].sign(&ROOT));
+fn get_common_verdict(
+    network: &TestNetwork,
+    membership: &Membership,
+    signature: Signature,
+) -> bool {
+    let verdict = membership.config.genesis().members[0].signing_key.verify(&ROOT, &signature);
+    let item = (AccountId(0), ROOT, signature);
+    let valid_item = (AccountId(1), ROOT, network.keys[1].sign(&ROOT));
     // A verifier without the cofactor would give a random verdict on a batch, so repeat it.
     for items in [&[item][..], &[item, valid_item], &[valid_item, item], &[item, item, item]] {
-        assert_eq!(committee.verifier().verify_signatures(items), verdict, "{signature:?}");
+        assert_eq!(
+            membership.registry.verifier().verify_signatures(items),
+            verdict,
+            "{signature:?}"
+        );
     }
     verdict
 }
@@ -225,13 +233,13 @@ fn get_common_verdict(network: &TestNetwork, committee: &Committee, signature: S
 fn single_and_batch_verification_agree_on_small_order_points() {
     let network = create_network();
     for key in iter_small_order_points() {
-        let mut genesis = network.committee.genesis().clone();
+        let mut genesis = network.membership.config.genesis().clone();
         genesis.members[0].signing_key = PublicKey(key);
-        let committee = Committee::from_verified_keys(genesis).unwrap();
+        let membership = Membership::from_verified_keys(genesis).unwrap();
         for commitment in iter_small_order_points() {
             let signature = Signature([commitment, [0; 32]].concat().try_into().unwrap());
-            assert!(get_common_verdict(&network, &committee, signature));
-            assert!(!get_common_verdict(&network, &network.committee, signature));
+            assert!(get_common_verdict(&network, &membership, signature));
+            assert!(!get_common_verdict(&network, &network.membership, signature));
         }
     }
 }
@@ -240,19 +248,19 @@ fn single_and_batch_verification_agree_on_small_order_points() {
 fn single_and_batch_verification_reject_a_non_canonical_scalar() {
     let network = create_network();
     let mut signature = network.keys[0].sign(&ROOT);
-    assert!(get_common_verdict(&network, &network.committee, signature));
+    assert!(get_common_verdict(&network, &network.membership, signature));
     let mut carry = 0;
     for (byte, term) in signature.0[32..].iter_mut().zip(hex::decode(ED25519_GROUP_ORDER).unwrap())
     {
         [*byte, carry] = (u16::from(*byte) + u16::from(term) + u16::from(carry)).to_le_bytes();
     }
-    assert!(!get_common_verdict(&network, &network.committee, signature));
+    assert!(!get_common_verdict(&network, &network.membership, signature));
 }
 
 #[test]
 fn signature_of_an_unknown_member_is_invalid() {
     let network = create_network();
-    let item = (MemberId(4), ROOT, network.ledger_keys.sign(&ROOT));
-    assert!(!network.committee.verifier().verify_signatures(&[item]));
-    assert!(!network.committee.verifier().verify_signatures(&[item, item]));
+    let item = (AccountId(4), ROOT, network.ledger_keys.sign(&ROOT));
+    assert!(!network.membership.registry.verifier().verify_signatures(&[item]));
+    assert!(!network.membership.registry.verifier().verify_signatures(&[item, item]));
 }

@@ -50,7 +50,7 @@ pub fn run(args: Args) -> Result<()> {
             false => wait_for_heartbeats(directory, SYNC_TIMEOUT, cancellation),
         };
         match sync_result.and_then(|()| {
-            create_backup(directory, identity, &setup.committee, &output_directory, &options)
+            create_backup(directory, identity, &setup.membership, &output_directory, &options)
         }) {
             Err(error @ (StorageError::NotInSync { .. } | StorageError::Damaged { .. })) => {
                 bail!("{error}; back up another node, or pass --allow-incomplete")

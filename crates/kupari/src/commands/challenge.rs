@@ -10,12 +10,12 @@ use kupari_node::Setup;
 use kupari_protocol::MemberState;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{FraudProof, Transaction};
-use kupari_types::{CertificateVerifier, Committee, Digest};
+use kupari_types::{CertificateVerifier, Digest, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::settle::{Settlement, request_settlement, settle_state};
 use crate::connection::ConnectionArgs;
-use crate::ledger_session::{LedgerArgs, LedgerSession, load_committee, run_on_complete_state};
+use crate::ledger_session::{LedgerArgs, LedgerSession, load_membership, run_on_complete_state};
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |urls| urls.required_unless_present_any(["config", "genesis"])))]
@@ -61,9 +61,9 @@ pub async fn run(args: Args) -> Result<()> {
     let report = match (&args.config, args.genesis.as_ref().zip(args.evidence.as_ref())) {
         (Some(config), _) => challenge_as_member(&args, &Setup::load(config)?).await?,
         (None, Some((genesis, evidence))) => {
-            let committee = load_committee(genesis)?;
-            let session = LedgerSession::for_outsider(&args.ledger, committee.clone())?;
-            submit_proofs(&session, &committee, read_evidence(evidence, &committee)?).await?
+            let membership = load_membership(genesis)?;
+            let session = LedgerSession::for_outsider(&args.ledger, membership.clone())?;
+            submit_proofs(&session, &membership, read_evidence(evidence, &membership)?).await?
         }
         // A running node submits its fraud proofs by itself.
         (None, None) => Report {
@@ -82,39 +82,43 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn challenge_as_member(args: &Args, setup: &Setup) -> Result<Report> {
-    let (session, committee) = (LedgerSession::for_member(&args.ledger, setup)?, &setup.committee);
+    let (session, membership) =
+        (LedgerSession::for_member(&args.ledger, setup)?, &setup.membership);
     if let Some(path) = &args.evidence {
-        return submit_proofs(&session, committee, read_evidence(path, committee)?).await;
+        return submit_proofs(&session, membership, read_evidence(path, membership)?).await;
     }
     run_on_complete_state(setup, async |state| match &args.export {
-        Some(path) => export_evidence(path, committee, state),
+        Some(path) => export_evidence(path, membership, state),
         None => challenge_from_state(&session, setup, state).await,
     })
     .await
 }
 
-fn export_evidence(path: &Path, committee: &Committee, state: &MemberState) -> Result<Report> {
+fn export_evidence(path: &Path, membership: &Membership, state: &MemberState) -> Result<Report> {
     let mut proofs: BTreeSet<_> =
         state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
     let exported_count = Some(proofs.len());
-    proofs.extend(read_earlier_proofs(path, committee).with_context(|| {
+    proofs.extend(read_earlier_proofs(path, membership).with_context(|| {
         format!("--export {} exists, and is not an evidence file of this network", path.display())
     })?);
     let proofs = Vec::from_iter(proofs);
-    write_json(path, &EvidenceFile { network_id: *committee.network_id(), proofs })?;
+    write_json(path, &EvidenceFile { network_id: *membership.config.network_id(), proofs })?;
     Ok(Report { exported_count, ..Report::default() })
 }
 
 /// Returns the encoded proofs at `path`, which must be an evidence file, an empty file or absent.
-fn read_earlier_proofs(path: &Path, committee: &Committee) -> Result<Vec<String>> {
+fn read_earlier_proofs(path: &Path, membership: &Membership) -> Result<Vec<String>> {
     let Ok(metadata) = path.metadata() else { return Ok(Vec::new()) };
     ensure!(metadata.is_file(), "it is not a regular file");
-    if metadata.len() == 0 { Ok(Vec::new()) } else { read_encoded_proofs(path, committee) }
+    if metadata.len() == 0 { Ok(Vec::new()) } else { read_encoded_proofs(path, membership) }
 }
 
-fn read_encoded_proofs(path: &Path, committee: &Committee) -> Result<Vec<String>> {
+fn read_encoded_proofs(path: &Path, membership: &Membership) -> Result<Vec<String>> {
     let (file, name): (EvidenceFile, _) = (read_json(path)?, path.display());
-    ensure!(file.network_id == *committee.network_id(), "{name} belongs to another genesis file");
+    ensure!(
+        file.network_id == *membership.config.network_id(),
+        "{name} belongs to another genesis file"
+    );
     Ok(file.proofs)
 }
 
@@ -127,17 +131,17 @@ async fn challenge_from_state(
     let found_proofs = heads.iter_conflicts(state).map(|(_, proof)| proof);
     let proofs = state.iter_evidence().cloned().chain(found_proofs).collect();
     // The proofs go first: they start closings, whose seals then get the locks.
-    let report = submit_proofs(session, &setup.committee, proofs).await?;
+    let report = submit_proofs(session, &setup.membership, proofs).await?;
     Ok(Report { settlement: Some(settle_state(session, setup, state).await?), ..report })
 }
 
-fn read_evidence(path: &Path, committee: &Arc<Committee>) -> Result<Vec<FraudProof>> {
-    let (encoded_proofs, name) = (read_encoded_proofs(path, committee)?, path.display());
+fn read_evidence(path: &Path, membership: &Arc<Membership>) -> Result<Vec<FraudProof>> {
+    let (encoded_proofs, name) = (read_encoded_proofs(path, membership)?, path.display());
     ensure!(!encoded_proofs.is_empty(), "{name} has no fraud proof");
-    let mut verifier = CertificateVerifier::new(committee.clone(), 2);
+    let mut verifier = CertificateVerifier::new(membership.clone(), 2);
     let mut decode_proof = |digits: &String| -> Result<FraudProof> {
         let proof: FraudProof = decode(&hex::decode(digits)?)?;
-        proof.verify(committee, &mut verifier)?;
+        proof.verify(membership, &mut verifier)?;
         Ok(proof)
     };
     let proofs = encoded_proofs.iter().enumerate().map(|(index, digits)| {
@@ -149,7 +153,7 @@ fn read_evidence(path: &Path, committee: &Arc<Committee>) -> Result<Vec<FraudPro
 /// Submits verified `proofs` together, so that they can share a block.
 async fn submit_proofs(
     session: &LedgerSession<'_>,
-    committee: &Committee,
+    membership: &Membership,
     proofs: Vec<FraudProof>,
 ) -> Result<Report> {
     let offenders: Vec<_> = proofs.iter().map(FraudProof::get_offenders).collect();
@@ -160,6 +164,6 @@ async fn submit_proofs(
     let names = offenders
         .iter()
         .flat_map(|members| members.iter())
-        .map(|member| committee.get_name(member).to_owned());
+        .map(|member| membership.registry.get_name(member).to_owned());
     Ok(Report { slashed: names.collect(), ..Report::default() })
 }

@@ -55,8 +55,8 @@ pub async fn run(args: Args) -> Result<()> {
 /// ledger within the closing window.
 async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup, state: &MemberState) -> Result<()> {
     let (view, heads) = session.get_view_and_heads().await?;
-    let payers = heads.find_unsettleable_payers(&setup.committee, state, &view)?;
-    if let Some(checkpoint) = create_checkpoint(&setup.committee, state, &view, &payers) {
+    let payers = heads.find_unsettleable_payers(&setup.membership, state, &view)?;
+    if let Some(checkpoint) = create_checkpoint(&setup.membership, state, &view, &payers) {
         session.execute_transaction(&checkpoint).await?;
     }
     let account = view.get_account(setup.member);

@@ -41,10 +41,10 @@ pub fn run(Args::Check { config, json }: Args) -> Result<()> {
 
 fn print_ledger_result(
     subject: &str,
-    committee: &kupari_types::Committee,
+    membership: &kupari_types::Membership,
     json: bool,
 ) -> Result<()> {
-    let network_id = committee.network_id();
+    let network_id = membership.config.network_id();
     if json {
         println!("{}", serde_json::json!({ "network_id": network_id }));
     } else {
@@ -59,7 +59,7 @@ fn check_node_config(path: &Path, json: bool) -> Result<()> {
     check_directory_path(&setup.config.data_directory)?;
     check_directory_owner(&setup.config.data_directory, Identity::from(&setup))?;
     setup.verify_network()?;
-    LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())
+    LedgerClient::new(&setup.config.ledger_url, setup.membership.clone())
         .context("invalid ledger_url")?;
     check_listen_addresses(&setup.config)?;
     setup.config.api.load_tls_acceptor()?;
@@ -72,7 +72,7 @@ fn check_node_config(path: &Path, json: bool) -> Result<()> {
         }
     }
     let (member, replica) = (&setup.config.member, setup.config.replica);
-    let (network_id, replica_count) = (setup.committee.network_id(), setup.replica_count);
+    let (network_id, replica_count) = (setup.membership.config.network_id(), setup.replica_count);
     if json {
         let result = serde_json::json!({
             "network_id": network_id,

@@ -7,7 +7,7 @@ use kupari_client::LedgerError;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::text::{decompose_text, normalize_text};
-use kupari_types::{Digest, Domain, MemberId};
+use kupari_types::{AccountId, Digest, Domain};
 use serde_json::json;
 
 use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
@@ -44,7 +44,7 @@ impl TransferArgs {
         session: &LedgerSession<'_>,
         kind: &str,
         describe_state: impl AsyncFnOnce() -> &'static str,
-        credited_member: Option<MemberId>,
+        credited_member: Option<AccountId>,
     ) -> Result<()> {
         let id = self.id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
         // Printed first, so that an interrupted command can be repeated safely.
@@ -71,7 +71,7 @@ impl TransferArgs {
     }
 }
 
-fn create_transaction(credited_member: Option<MemberId>, id: &str, amount: u64) -> Transaction {
+fn create_transaction(credited_member: Option<AccountId>, id: &str, amount: u64) -> Transaction {
     let spellings = [normalize_text(id), id.into(), decompose_text(id)];
     let ids = spellings.map(|spelling| Digest::compute(Domain::DepositId, &spelling.into_owned()));
     match credited_member {

@@ -234,7 +234,7 @@ async fn run_double_spend(devnet: &Devnet, side: &[u16], delay: Duration) -> any
     eprintln!("the cheaters are connected, and pay in {delay:?}");
     tokio::time::sleep(delay).await;
     let [first, second] = coalition.attack_partition(devnet, sides).await?;
-    let quorum = devnet.committee().quorum_size();
+    let quorum = devnet.membership().committee.quorum_size();
     eprintln!(
         "the payments got {first} and {second} of {quorum} endorsements; the payer is slashed"
     );

@@ -12,7 +12,7 @@ use kupari_ledger::{
 use kupari_types::ledger::api::AccountList;
 
 use super::deposit::TransferArgs;
-use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, load_committee};
+use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, load_membership};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -127,31 +127,32 @@ async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bo
 }
 
 async fn credit_wallet(args: &CreditArgs) -> Result<()> {
-    let (committee, keys) =
-        (load_committee(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
+    let (membership, keys) =
+        (load_membership(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
     let genesis_name = args.genesis.display();
     ensure!(
-        keys.get_public_key() == committee.genesis().get_issuer_key(),
+        keys.get_public_key() == membership.config.genesis().get_issuer_key(),
         "key file {} is not that of the issuer in {genesis_name}",
         args.key_file.display()
     );
-    let member = (committee.find_member(&args.member))
+    let member = (membership.registry.find_account(&args.member))
         .with_context(|| format!("member {:?} is not in {genesis_name}", args.member))?;
-    let session = LedgerSession::for_key_holder(&args.transfer.ledger, committee, &keys)?;
+    let session = LedgerSession::for_key_holder(&args.transfer.ledger, membership, &keys)?;
     args.transfer.execute_transfer(&session, "credit", async || "in the wallet", Some(member)).await
 }
 
 async fn print_accounts(args: &AccountsArgs) -> Result<()> {
     let accounts = match args.genesis.as_ref().zip(args.key_file.as_ref()) {
         Some((genesis, key_file)) => {
-            let (committee, keys) = (load_committee(genesis)?, Arc::new(read_key_file(key_file)?));
-            let session = LedgerSession::for_key_holder(&args.ledger, committee.clone(), &keys)?;
-            AccountList::from_view(&committee, &session.get_view().await?)
+            let (membership, keys) =
+                (load_membership(genesis)?, Arc::new(read_key_file(key_file)?));
+            let session = LedgerSession::for_key_holder(&args.ledger, membership.clone(), &keys)?;
+            AccountList::from_view(&membership, &session.get_view().await?)
         }
         None => {
             let setup = args.member.load_setup()?;
             let view = LedgerSession::for_member(&args.ledger, &setup)?.get_view().await?;
-            AccountList::from_view(&setup.committee, &view)
+            AccountList::from_view(&setup.membership, &view)
         }
     };
     if args.ledger.json {

@@ -10,7 +10,7 @@ use kupari_types::CertificateVerifier;
 use serde_json::json;
 
 use crate::connection::ConnectionArgs;
-use crate::ledger_session::load_committee;
+use crate::ledger_session::load_membership;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,10 +64,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Action::Verify { receipt_file, genesis } => {
             let document = read_receipt(&receipt_file)?;
-            let committee = load_committee(&genesis)?;
+            let membership = load_membership(&genesis)?;
             let verify_document = || -> Result<()> {
-                let receipt = document.decode_proof(&committee)?;
-                Ok(receipt.verify(&mut CertificateVerifier::new(committee.clone(), 1))?)
+                let receipt = document.decode_proof(&membership)?;
+                Ok(receipt.verify(&mut CertificateVerifier::new(membership.clone(), 1))?)
             };
             verify_document().with_context(|| format!("{} is invalid", receipt_file.display()))?;
             ("valid", document)

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         match restore_backup(
             source,
             identity,
-            &setup.committee,
+            &setup.membership,
             destination,
             existing_data,
             cancellation,

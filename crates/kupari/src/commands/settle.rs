@@ -11,7 +11,7 @@ use kupari_node::Setup;
 use kupari_protocol::MemberState;
 use kupari_protocol::watcher::{SettlementStall, create_checkpoint, create_lock_submission};
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Committee, MemberSet};
+use kupari_types::{MemberSet, Membership};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
@@ -107,24 +107,27 @@ pub async fn settle_state(
     setup: &Setup,
     state: &MemberState,
 ) -> Result<Settlement> {
-    let committee = &setup.committee;
-    let (view, unsettleable_payers) = submit_state(session, committee, state).await?;
+    let membership = &setup.membership;
+    let (view, unsettleable_payers) = submit_state(session, membership, state).await?;
     ensure!(!view.is_halted, SettlementStall::Halted);
-    if let Some(stall) = SettlementStall::from_unsettleable_payers(committee, &unsettleable_payers)
+    if let Some(stall) = SettlementStall::from_unsettleable_payers(membership, &unsettleable_payers)
     {
         bail!(stall);
     }
-    for payer in committee.members() {
+    for payer in membership.registry.accounts() {
         ensure!(
             state.find_unapplied_receipt(payer).is_none(),
             "this node lacks a payment of {} whose receipt was imported; start the member, so that \
              it fetches the batch from its endorsers",
-            committee.get_name(payer)
+            membership.registry.get_name(payer)
         );
     }
     Ok(Settlement::Accepted {
         height: view.height,
-        maturity_height: compute_max_maturity_height(&committee.genesis().parameters, &view),
+        maturity_height: compute_max_maturity_height(
+            &membership.config.genesis().parameters,
+            &view,
+        ),
         log_height: state.ledger().height,
     })
 }
@@ -133,14 +136,14 @@ pub async fn settle_state(
 /// whose heads the ledger cannot accept.
 async fn submit_state(
     session: &LedgerSession<'_>,
-    committee: &Committee,
+    membership: &Membership,
     state: &MemberState,
 ) -> Result<(Arc<LedgerView>, MemberSet)> {
     for _ in 0..MAX_ROUND_COUNT {
         let (view, heads) = session.get_view_and_heads().await?;
-        let payers = heads.find_unsettleable_payers(committee, state, &view)?;
-        let mut transactions = Vec::from_iter(create_checkpoint(committee, state, &view, &payers));
-        let mut members = Vec::from_iter(committee.members());
+        let payers = heads.find_unsettleable_payers(membership, state, &view)?;
+        let mut transactions = Vec::from_iter(create_checkpoint(membership, state, &view, &payers));
+        let mut members = Vec::from_iter(membership.registry.accounts());
         members.sort_by_key(|&payer| Some(view.get_account(payer).seal.as_ref()?.start_height));
         let create_locks = |payer| create_lock_submission(state, &view, &heads, payer);
         transactions.extend(members.into_iter().filter_map(create_locks));

@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
             setup.verify_network()?;
         }
     }
-    read_stored_cut(directory, setup.as_ref().map(|setup| &*setup.committee))?;
+    read_stored_cut(directory, setup.as_ref().map(|setup| &*setup.membership))?;
     NetworkStamp::verify_file(directory, owner.network_id)?;
     let (network_id, member_index) = (owner.network_id, owner.member.0);
     if args.json {

@@ -8,7 +8,7 @@ use kupari_client::Sender;
 use kupari_client::api::{MemberStatus, Status};
 use kupari_devnet::{Answers, Coalition, DevnetOptions, NodeId};
 use kupari_types::ledger::{FraudProof, Transaction};
-use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId};
+use kupari_types::{AccountId, Batch, MAX_BATCH_PAYMENTS};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
 use crate::retrying_load::RetryingLoad;
@@ -106,7 +106,7 @@ async fn certificate_shown_only_to_its_payee_settles_after_the_endorsers_restart
         drop(pause);
         let batch = byzantine.sign_payment(2, 500).await.unwrap();
         let answers = byzantine.collect_answers(vec![batch], &[0, 1]).await.unwrap();
-        answers.certificate.verify(cluster.committee()).unwrap();
+        answers.certificate.verify(cluster.membership()).unwrap();
         byzantine.send_certificate(&answers, &[2]).await.unwrap();
         wait_for_byzantine_payment(&cluster, 2).await;
         load.expect_byzantine_payment(2, 500);
@@ -203,7 +203,7 @@ async fn forget_hidden_header(
     let headers = Box::new([hidden.signed().clone(), conflicts[0].signed().clone()]);
     let transaction = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(headers));
     let keys = cluster.read_keys(BYZANTINE).unwrap();
-    let sender = Sender::Member(MemberId(BYZANTINE), &keys);
+    let sender = Sender::Member(AccountId(BYZANTINE.into()), &keys);
     let error = cluster.ledger().execute_transaction(sender, &transaction, TIMEOUT).await;
     assert!(error.as_ref().is_err_and(|error| !error.is_retryable()), "{error:?}");
 
@@ -241,7 +241,7 @@ async fn skip_over_a_privately_certified_header_is_never_certified(replica_count
         isolate_members(&cluster, &ISOLATED_SIDES).await;
         let batch = byzantine.sign_payment(2, 500).await.unwrap();
         let hidden = byzantine.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
-        hidden.certificate.verify(cluster.committee()).unwrap();
+        hidden.certificate.verify(cluster.membership()).unwrap();
         let skip = byzantine.sign_skip(MAX_BATCH_PAYMENTS as u32);
         let answers = byzantine.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
         assert_refused_for(&answers, &[0, 1], &batch);
@@ -332,7 +332,7 @@ async fn batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is
         let own = byzantine.sign_payment(1, 500).await.unwrap();
         let bundle = vec![late, own.clone()];
         let answers = byzantine.collect_answers(bundle.clone(), &HONEST_MEMBERS).await.unwrap();
-        answers.certificate.verify(cluster.committee()).unwrap();
+        answers.certificate.verify(cluster.membership()).unwrap();
 
         // A new leader has no record of the late batch. It refuses that batch only.
         let leader = cluster.wait_until_in_sync(MEMBER).await;
@@ -341,7 +341,7 @@ async fn batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is
         let refusal = byzantine.collect_answers(bundle, &[MEMBER]).await.unwrap();
         let payers: Vec<_> =
             refusal.objections[&MEMBER].iter().map(|objection| objection.payer.0).collect();
-        assert_eq!(payers, [MEMBER]);
+        assert_eq!(payers, [u32::from(MEMBER)]);
         let answers = byzantine.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
         byzantine.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();
         wait_for_byzantine_payment(&cluster, 1).await;

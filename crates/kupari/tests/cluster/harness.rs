@@ -90,8 +90,10 @@ impl Cluster {
 
     /// Returns a request to pay `amount` to `payee`.
     pub fn create_payment(&self, id: &str, payee: u16, amount: u64) -> NewPayment {
-        let (id, payee) =
-            (id.to_owned(), self.committee().get_name(kupari_types::MemberId(payee)).to_owned());
+        let (id, payee) = (
+            id.to_owned(),
+            self.membership().registry.get_name(kupari_types::AccountId(payee.into())).to_owned(),
+        );
         NewPayment { id, payee, amount_minor: amount, ..NewPayment::default() }
     }
 

@@ -132,7 +132,7 @@ async fn each_secret_is_only_in_the_directories_of_its_users() {
     let genesis = fs::read_to_string(devnet.genesis_file()).unwrap();
     let expected = [list_paths(&HOSTS, "genesis.json"), vec!["load/genesis.json".into()]];
     assert_eq!(find_secret(&root, &genesis), expected.concat());
-    let stamps = find_secret(&root, &devnet.committee().network_id().to_string());
+    let stamps = find_secret(&root, &devnet.membership().config.network_id().to_string());
     assert_eq!(stamps.len(), 2);
     assert!(stamps.iter().all(|path| path.starts_with("hosts/127.0.0.2/member-3")), "{stamps:?}");
 }

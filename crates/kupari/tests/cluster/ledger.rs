@@ -20,7 +20,7 @@ use kupari_node::storage::read_stored_log;
 use kupari_protocol::MemberState;
 use kupari_types::ledger::{AccountView, LedgerView, Transaction};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, Header, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, Cut, Header, PaymentList};
 use serde_json::Value;
 
 use crate::harness::{Cluster, TIMEOUT, create_options, expect_success, run_kupari, wait_until};
@@ -36,16 +36,20 @@ fn create_closing_options(member_count: usize) -> DevnetOptions {
 
 /// Returns a signer for every member of `cluster`.
 fn load_network(cluster: &Cluster) -> TestNetwork {
-    let committee = cluster.committee().clone();
-    let keys: Vec<_> =
-        committee.members().map(|member| Arc::new(cluster.read_keys(member.0).unwrap())).collect();
+    let membership = cluster.membership().clone();
+    let keys: Vec<_> = membership
+        .registry
+        .accounts()
+        .map(|member| Arc::new(cluster.read_keys(member.0 as u16).unwrap()))
+        .collect();
     // No test signs as the ledger.
-    TestNetwork { committee, ledger_keys: keys[0].clone(), keys }
+    TestNetwork { membership, ledger_keys: keys[0].clone(), keys }
 }
 
 fn read_state(cluster: &Cluster, node: NodeId) -> MemberState {
     let (_, stored) = read_stored_log(&cluster.get_process(node).get_data_directory()).unwrap();
-    MemberState::from_stored_log(cluster.committee(), MemberId(node.member), &stored).unwrap()
+    MemberState::from_stored_log(cluster.membership(), AccountId(node.member.into()), &stored)
+        .unwrap()
 }
 
 fn get_config_file(cluster: &Cluster, node: NodeId) -> String {
@@ -60,7 +64,8 @@ fn kill_members(cluster: &Cluster, members: impl IntoIterator<Item = u16>) -> Ve
 }
 
 fn create_checkpoint(cluster: &Cluster, cut: &Cut) -> Transaction {
-    let entries = cluster.committee().members().filter_map(|payer| cut.get_entry(payer)).collect();
+    let entries =
+        cluster.membership().registry.accounts().filter_map(|payer| cut.get_entry(payer)).collect();
     Transaction::SubmitCheckpoint { entries, locks: Vec::new() }
 }
 
@@ -70,8 +75,8 @@ fn create_lock_transaction(
     header: Header,
     payments: &PaymentList,
 ) -> Transaction {
-    let keys = cluster.read_keys(header.payer.0).unwrap();
-    let batch = Batch::new(header.sign(cluster.committee(), &keys), payments.clone());
+    let keys = cluster.read_keys(header.payer.0 as u16).unwrap();
+    let batch = Batch::new(header.sign(cluster.membership(), &keys), payments.clone());
     Transaction::SubmitLocks {
         payer: batch.header().payer,
         head: None,
@@ -87,7 +92,7 @@ async fn execute_transaction(
     let keys = cluster.read_keys(member).unwrap();
     cluster
         .ledger()
-        .execute_transaction(Sender::Member(MemberId(member), &keys), transaction, TIMEOUT)
+        .execute_transaction(Sender::Member(AccountId(member.into()), &keys), transaction, TIMEOUT)
         .await
 }
 
@@ -117,7 +122,7 @@ async fn act_until_closed(
             .max()
             .unwrap();
     }
-    cluster.ledger().get_view().await.unwrap().get_account(MemberId(member)).clone()
+    cluster.ledger().get_view().await.unwrap().get_account(AccountId(member.into())).clone()
 }
 
 async fn wait_for_view(
@@ -134,7 +139,8 @@ async fn wait_for_account(
     condition: &str,
     predicate: impl Fn(&AccountView) -> bool,
 ) -> AccountView {
-    let (member, condition) = (MemberId(member), format!("account {member} is {condition}"));
+    let (member, condition) =
+        (AccountId(member.into()), format!("account {member} is {condition}"));
     let view = wait_for_view(cluster, &condition, |view| predicate(view.get_account(member))).await;
     view.get_account(member).clone()
 }

@@ -69,7 +69,7 @@ async fn wait_until_chain_is_current(cluster: &Cluster, node: NodeId) {
     let setup = Setup::load(&cluster.get_process(node).get_config_file()).unwrap();
     wait_until("the member's last header is certified", async || {
         let (_, stored) = read_stored_log(&setup.config.data_directory).ok()?;
-        let state = MemberState::from_stored_log(&setup.committee, setup.member, &stored);
+        let state = MemberState::from_stored_log(&setup.membership, setup.member, &stored);
         state.ok().filter(MemberState::is_chain_current)
     })
     .await;

@@ -271,8 +271,9 @@ impl Cluster {
     /// Like [`Cluster::assert_feeds_agree`], where a Byzantine member may have paid `(payee, amount)`. That
     /// must be in the payee's balance, and need not be in its feed.
     pub async fn assert_honest_feeds_agree(&self, byzantine_payment: Option<(u16, u64)>) {
-        let is_byzantine =
-            |name: &str| self.is_external(self.committee().find_member(name).unwrap().0);
+        let is_byzantine = |name: &str| {
+            self.is_external(self.membership().registry.find_account(name).unwrap().0 as u16)
+        };
         let (mut sent, mut received, mut failed) = (Vec::new(), Vec::new(), Vec::new());
         let mut balances = BTreeMap::<String, [i128; 2]>::new();
         for member in self.list_honest_members() {

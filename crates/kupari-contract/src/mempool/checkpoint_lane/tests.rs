@@ -8,9 +8,9 @@ use kupari_types::testing::TestNetwork;
 use super::*;
 use crate::limits::MAX_LOCKED_BYTES;
 
-const MEMBER_COUNT: u16 = 1_000;
-const SPAMMER_COUNT: u16 = 333;
-const HONEST: MemberId = MemberId(MEMBER_COUNT - 1);
+const MEMBER_COUNT: u32 = 1_000;
+const SPAMMER_COUNT: u32 = 333;
+const HONEST: AccountId = AccountId(MEMBER_COUNT - 1);
 /// The defaults of one hour and seven days.
 const CHALLENGE_WINDOW_BLOCKS: usize = 120;
 const CLOSING_WINDOW_BLOCKS: usize = 20_160;
@@ -26,15 +26,19 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let network = TestNetwork::new(MEMBER_COUNT.into(), 0);
-        let mut cut = Cut::new(&network.committee);
+        let network = TestNetwork::new(MEMBER_COUNT as usize, 0);
+        let mut cut = Cut::new(&network.membership);
         let skip = network.create_batch(&cut, HONEST, &[]);
         cut.apply_batch(&skip, network.certify(&skip, &[HONEST]));
         let entries = Vec::from_iter(cut.get_entry(HONEST));
         Self {
             checkpoint: Transaction::SubmitCheckpoint { entries, locks: Vec::new() },
-            locks: Transaction::SubmitLocks { payer: MemberId(0), head: None, batches: Vec::new() },
-            max_bytes: Limits::from_committee(&network.committee).max_transaction_bytes,
+            locks: Transaction::SubmitLocks {
+                payer: AccountId(0),
+                head: None,
+                batches: Vec::new(),
+            },
+            max_bytes: Limits::from_membership(&network.membership).max_transaction_bytes,
             network,
         }
     }
@@ -47,19 +51,19 @@ impl Fixture {
         (spam, spam_bytes): (&Transaction, usize),
         block_count: usize,
     ) -> usize {
-        let create_transaction = |sender: MemberId, transaction: &Transaction, byte_count| {
+        let create_transaction = |sender: AccountId, transaction: &Transaction, byte_count| {
             let transaction = transaction.clone();
             let signed =
                 SignedTransaction { authorization: None, reference_height: 0, transaction };
             let id = Digest::compute(kupari_types::Domain::DepositId, &sender);
             AuthenticatedTransaction { id, byte_count, signed }
         };
-        let committee = &self.network.committee;
+        let membership = &self.network.membership;
         let (mut lane, view) =
-            (CheckpointLane::new(committee), LedgerView::from_genesis(committee));
+            (CheckpointLane::new(membership), LedgerView::from_genesis(membership));
         let honest = create_transaction(HONEST, transaction, byte_count);
         let run_block = |_| {
-            for spammer in (0..SPAMMER_COUNT).map(MemberId) {
+            for spammer in (0..SPAMMER_COUNT).map(AccountId) {
                 let _ = lane.push(spammer, create_transaction(spammer, spam, spam_bytes));
             }
             let _ = lane.push(HONEST, honest.clone());
@@ -84,7 +88,7 @@ fn lone_member_submits_the_locks_of_f_payers_within_half_the_closing_window() {
     for spam @ (_, spam_bytes) in checkpoints.into_iter().chain([locks]) {
         let count = fixture.count_inclusions(locks, spam, BLOCK_COUNT);
         assert!(
-            count * CLOSING_WINDOW_BLOCKS / 2 / BLOCK_COUNT >= SPAMMER_COUNT.into(),
+            count * CLOSING_WINDOW_BLOCKS / 2 / BLOCK_COUNT >= SPAMMER_COUNT as usize,
             "{count} lock submissions in {BLOCK_COUNT} blocks, with spam_bytes {spam_bytes}"
         );
     }
@@ -95,7 +99,7 @@ fn spam_of_locks_does_not_keep_a_checkpoint_out() {
     let fixture = Fixture::new();
     let (checkpoint, spam) =
         ((&fixture.checkpoint, CHECKPOINT_BYTES), (&fixture.locks, MAX_LOCKED_BYTES));
-    let bound = Limits::new(MEMBER_COUNT.into()).get_inclusion_bound(SPAMMER_COUNT.into());
+    let bound = Limits::new(MEMBER_COUNT as usize).get_inclusion_bound(SPAMMER_COUNT as usize);
     assert!(fixture.count_inclusions(checkpoint, spam, bound) > 0);
 }
 

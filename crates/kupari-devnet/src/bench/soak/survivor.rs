@@ -12,7 +12,7 @@ use kupari_protocol::message::Bundle;
 use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::Transaction;
-use kupari_types::{Batch, Certificate, Committee, Cut, Head, MemberId, PaymentList};
+use kupari_types::{AccountId, Batch, Certificate, Cut, Head, Membership, PaymentList};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
@@ -61,8 +61,11 @@ pub struct SurvivorReport {
 pub(super) async fn read_cut(devnet: &Devnet, node: NodeId) -> anyhow::Result<Cut> {
     let read_once = || {
         let (_, stored) = read_stored_log(&devnet.get_process(node).get_data_directory())?;
-        let state =
-            MemberState::from_stored_log(devnet.committee(), MemberId(node.member), &stored);
+        let state = MemberState::from_stored_log(
+            devnet.membership(),
+            AccountId(node.member.into()),
+            &stored,
+        );
         anyhow::Ok(state?.cut().clone())
     };
     for _ in 1..READ_ATTEMPT_COUNT {
@@ -90,7 +93,7 @@ pub(super) async fn wait_for_checkpoint(devnet: &Devnet, after_height: u64) -> C
             };
             Some(Checkpoint {
                 height: block.height,
-                sender: signed.sender()?.0,
+                sender: signed.sender()?.0 as u16,
                 byte_count: get_encoded_size(signed),
                 head_count: entries.len(),
                 inclusion_block_count: block.height - signed.reference_height,
@@ -114,8 +117,8 @@ pub(super) async fn attack_survivor(
     stale_cut: &Cut,
     history: &History,
 ) -> anyhow::Result<SurvivorReport> {
-    let (ledger, committee) = (devnet.ledger(), devnet.committee());
-    let parameters = committee.genesis().parameters;
+    let (ledger, membership) = (devnet.ledger(), devnet.membership());
+    let parameters = membership.config.genesis().parameters;
     let step_timeout = Duration::from_millis(parameters.block_interval_ms * MAX_STEP_BLOCKS);
     let step_timeout = step_timeout.max(MIN_STEP_TIMEOUT);
     sleep(SYNC_DELAY).await;
@@ -125,15 +128,17 @@ pub(super) async fn attack_survivor(
     tracing::info!("killed every node but {}; the cheater attacks", plan.survivor);
 
     let (byzantine, keys) =
-        (MemberId(plan.byzantine.member), devnet.read_keys(plan.byzantine.member)?);
+        (AccountId(plan.byzantine.member.into()), devnet.read_keys(plan.byzantine.member)?);
     let forged =
-        forge_checkpoint(committee, read_cut(devnet, plan.byzantine).await?, byzantine, &keys)?;
-    let entries = committee.members().filter_map(|payer| stale_cut.get_entry(payer)).collect();
+        forge_checkpoint(membership, read_cut(devnet, plan.byzantine).await?, byzantine, &keys)?;
+    let entries =
+        membership.registry.accounts().filter_map(|payer| stale_cut.get_entry(payer)).collect();
     let stale = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
     let is_stale_checkpoint_applied = {
         let view = ledger.get_view().await?;
-        committee
-            .members()
+        membership
+            .registry
+            .accounts()
             .any(|payer| stale_cut.get_index(payer) > view.get_account(payer).accepted_index)
     };
     let execute = async |transaction: &Transaction| {
@@ -177,7 +182,7 @@ pub(super) async fn attack_survivor(
         view = next_view.context("the ledger produces no blocks")??;
     }
     ensure!(!view.is_halted, "conflicting certificates have halted the ledger");
-    let get_first_sequence = |payer: MemberId| {
+    let get_first_sequence = |payer: AccountId| {
         earlier_view
             .get_account(payer)
             .settled_next_sequence
@@ -196,21 +201,21 @@ pub(super) async fn attack_survivor(
 /// Returns a checkpoint with one more payment of `Byzantine member` than `cut`. Its certificate names
 /// every member as a signer, but has only the Byzantine member's endorsement.
 fn forge_checkpoint(
-    committee: &Committee,
+    membership: &Membership,
     mut cut: Cut,
-    byzantine: MemberId,
+    byzantine: AccountId,
     keys: &SecretKeys,
 ) -> anyhow::Result<Transaction> {
-    let payments = PaymentList::new([(committee.ledger_payee(), 1)]);
-    let header = cut.create_payment_header(byzantine, &payments, *committee.network_id());
+    let payments = PaymentList::new([(membership.config.ledger_payee(), 1)]);
+    let header = cut.create_payment_header(byzantine, &payments, *membership.config.network_id());
     let header = header.context("cannot create the forged header")?;
-    let batch = Arc::new(Batch::new(header.sign(committee, keys), payments));
+    let batch = Arc::new(Batch::new(header.sign(membership, keys), payments));
     let tree = Bundle { batches: vec![batch.clone()] }.build_tree();
-    let endorsement = keys.endorse(&Certificate::get_endorsed_message(committee, &tree.root()));
-    let aggregate = committee.verifier().aggregate_endorsements(&[endorsement]);
+    let endorsement = keys.endorse(&Certificate::get_endorsed_message(membership, &tree.root()));
+    let aggregate = membership.registry.verifier().aggregate_endorsements(&[endorsement]);
     let certificate = Arc::new(Certificate::new(
         tree.root(),
-        committee.members().collect(),
+        membership.registry.accounts().collect(),
         aggregate.context("the cheater's endorsement is malformed")?,
     ));
     cut.apply_batch(&batch, Arc::new(Head::new(&batch, &certificate, &tree, 0)));
@@ -219,10 +224,10 @@ fn forge_checkpoint(
 }
 
 /// Counts the payments that their payers reported as saved, from each payer's first sequence on.
-fn count_saved_payments(history: &History, get_first_sequence: impl Fn(MemberId) -> u64) -> usize {
+fn count_saved_payments(history: &History, get_first_sequence: impl Fn(AccountId) -> u64) -> usize {
     let mut is_counted = vec![false; history.workload.payments().len()];
     for (member, payer) in history.members.iter().zip(0..) {
-        let first_sequence = get_first_sequence(MemberId(payer));
+        let first_sequence = get_first_sequence(AccountId(payer));
         for observation in &member.observations {
             is_counted[observation.payment as usize] |=
                 observation.status.is_saved() && observation.sequence >= first_sequence;

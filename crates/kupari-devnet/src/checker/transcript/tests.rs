@@ -98,9 +98,9 @@ fn create_member(index: u16, balance: i128, events: Vec<Event>) -> MemberTranscr
 
 /// Member 0 pays 2 to member 1, and cancels a second payment.
 fn create_transcript() -> Transcript {
-    let committee = TestNetwork::new(2, 100).committee;
+    let membership = TestNetwork::new(2, 100).membership;
     let mut ledger_reads =
-        vec![AccountList::from_view(&committee, &LedgerView::from_genesis(&committee)); 3];
+        vec![AccountList::from_view(&membership, &LedgerView::from_genesis(&membership)); 3];
     (ledger_reads[2].data[0].settled_minor, ledger_reads[2].data[1].settled_minor) = (98, 102);
     let saved = create_item(PAID, Status::Saved);
     let received = create_event("payment.received", Item { status: None, ..saved.clone() });

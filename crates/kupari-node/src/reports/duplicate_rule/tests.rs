@@ -8,7 +8,7 @@ use super::*;
 fn parse_fields<'a>(default_id: &'a str, text: &'a str) -> PaymentFields<'a> {
     let values: HashMap<_, _> = text.split(';').filter_map(|pair| pair.split_once('=')).collect();
     PaymentFields {
-        payee: MemberId(values.get("payee").map_or(1, |text| text.parse().unwrap())),
+        payee: AccountId(values.get("payee").map_or(1, |text| text.parse().unwrap())),
         amount: values.get("amount").map_or(100, |text| text.parse().unwrap()),
         id: values.get("id").unwrap_or(&default_id),
         texts: kupari_types::REMITTANCE_TEXTS.map(|(name, _)| *values.get(name).unwrap_or(&"")),

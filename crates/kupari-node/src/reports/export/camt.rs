@@ -53,7 +53,7 @@ pub(super) fn write_document(
     let summary = &period.summary;
     let StatementSummary { number, member, currency, settled_at, .. } = summary;
     let created_at = format_timestamp(*settled_at);
-    let network_prefix = hex::encode(&period.committee.network_id().0[..4]);
+    let network_prefix = hex::encode(&period.membership.config.network_id().0[..4]);
     let mut id = format!("{network_prefix}-{}-{}", period.member.0, period.first_number);
     if period.first_number != *number {
         id += &format!("-{number}");
@@ -124,7 +124,9 @@ fn write_entry(
     let StatementEntry { kind, counterparty, .. } = entry;
     let currency = period.summary.currency;
     let (indicator, family, role, payer) = match entry.direction {
-        Direction::Incoming => ("CRDT", "RCDT", "Dbtr", period.committee.find_member(counterparty)),
+        Direction::Incoming => {
+            ("CRDT", "RCDT", "Dbtr", period.membership.registry.find_account(counterparty))
+        }
         Direction::Outgoing => ("DBIT", "ICDT", "Cdtr", Some(period.member)),
     };
     write!(

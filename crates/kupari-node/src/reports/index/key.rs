@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use kupari_client::api::{Direction, PaymentStatus};
 use kupari_types::text::simplify_text;
-use kupari_types::{Header, MemberId};
+use kupari_types::{AccountId, Header};
 use xxhash_rust::xxh3::xxh3_64;
 
 const VALUE_BITS: u32 = 38;
@@ -37,15 +37,15 @@ impl Key {
         Self(kind << VALUE_BITS | value & ((1 << VALUE_BITS) - 1))
     }
 
-    pub fn from_party(class: Class, counterparty: MemberId) -> Self {
+    pub fn from_party(class: Class, counterparty: AccountId) -> Self {
         let class_index = Class::ALL.iter().take_while(|&&other| other != class).count() as u64;
         Self::new(0, class_index << MEMBER_BITS | u64::from(counterparty.0))
     }
 
     /// Returns the keys of `class` with `counterparty`, or with any.
-    pub fn select_parties(class: Class, counterparty: Option<MemberId>) -> RangeInclusive<Self> {
-        let first = counterparty.unwrap_or(MemberId(0));
-        let last = counterparty.unwrap_or(MemberId((1 << MEMBER_BITS) - 1));
+    pub fn select_parties(class: Class, counterparty: Option<AccountId>) -> RangeInclusive<Self> {
+        let first = counterparty.unwrap_or(AccountId(0));
+        let last = counterparty.unwrap_or(AccountId((1 << MEMBER_BITS) - 1));
         Self::from_party(class, first)..=Self::from_party(class, last)
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_protocol::api::StatementId;
 use kupari_protocol::history::{HistoryBody, HistoryEntry, HistoryPosition};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::iter_spellings;
 
@@ -49,7 +49,7 @@ pub(in crate::reports) struct Summary {
     /// Each statement with the offset of its entry, and each discard with [`DISCARD_OFFSET`].
     pub statements: Vec<(StatementId, u64)>,
     /// In payer order, the sequence numbers among which the payer's saved payments are.
-    pub sequences: Vec<(MemberId, Range<u64>)>,
+    pub sequences: Vec<(AccountId, Range<u64>)>,
 }
 
 /// Inclusive bounds. Times need not increase along the history, because leaders' clocks differ.
@@ -104,12 +104,12 @@ impl Summary {
         self.block_times.get(block_index as usize).copied().unwrap_or(self.times)
     }
 
-    pub fn find_sequences(&self, payer: MemberId) -> Option<&Range<u64>> {
+    pub fn find_sequences(&self, payer: AccountId) -> Option<&Range<u64>> {
         let index = self.sequences.binary_search_by_key(&payer, |entry| entry.0).ok()?;
         Some(&self.sequences[index].1)
     }
 
-    fn add_sequences(&mut self, payer: MemberId, added: Range<u64>) {
+    fn add_sequences(&mut self, payer: AccountId, added: Range<u64>) {
         match self.sequences.binary_search_by_key(&payer, |entry| entry.0) {
             Ok(index) => {
                 let range = &mut self.sequences[index].1;

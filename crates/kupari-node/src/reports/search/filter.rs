@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use kupari_client::api::{Direction, PaymentStatus, TextMatch};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::text::{fold_text, is_equivalent, is_same_identifier, iter_spellings};
 
 use crate::reports::PaymentSelector;
@@ -17,7 +17,7 @@ use crate::reports::row::Row;
 #[derive(Clone, Debug, Default)]
 #[allow(missing_docs, reason = "PaymentQuery documents the fields")]
 pub struct Filter {
-    pub counterparty: Option<MemberId>,
+    pub counterparty: Option<AccountId>,
     pub direction: Option<Direction>,
     pub status: Option<PaymentStatus>,
     pub id: Option<String>,
@@ -97,7 +97,7 @@ impl Filter {
         settled_next_sequences: &[u64],
     ) -> io::Result<Vec<u64>> {
         let summary = &segment.summary;
-        let has_status = |(payer, sequences): &(MemberId, Range<u64>)| {
+        let has_status = |(payer, sequences): &(AccountId, Range<u64>)| {
             let settled_end = settled_next_sequences[payer.index()];
             match self.status {
                 Some(PaymentStatus::Settled) => sequences.start < settled_end,

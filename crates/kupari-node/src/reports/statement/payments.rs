@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use kupari_protocol::api::PaymentStatus;
 use kupari_protocol::history::HistoryEntry;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::Period;
 use crate::reports::index::{SCAN_BUFFER_BYTES, Segment};
@@ -21,7 +21,7 @@ impl Period {
         view: &IndexView,
         mut visit_row: impl FnMut(u64, Row<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let overlaps_period = |(payer, sequences): &(MemberId, Range<u64>)| {
+        let overlaps_period = |(payer, sequences): &(AccountId, Range<u64>)| {
             let period = self.statement.get_sequences(*payer);
             sequences.start.max(period.start) < sequences.end.min(period.end)
         };
@@ -67,7 +67,7 @@ impl Period {
     fn iter_rows<'a>(
         &self,
         entry: &'a HistoryEntry,
-    ) -> impl Iterator<Item = ((MemberId, u64), Row<'a>)> {
+    ) -> impl Iterator<Item = ((AccountId, u64), Row<'a>)> {
         list_rows(entry).into_iter().filter_map(|(header, row)| {
             let (PaymentStatus::Saved { sequence }, payer) = (row.status, header?.payer) else {
                 return None;

@@ -14,7 +14,7 @@ use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    CertifiedHeader, Cut, Digest, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt,
+    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentList, Receipt,
     ReceiptGroup, Remittance, RemittanceSet,
 };
 use rand::rngs::StdRng;
@@ -26,9 +26,9 @@ use crate::reports::search::PageBudget;
 use crate::reports::*;
 use crate::storage::{Identity, Storage};
 
-pub(super) const MEMBER: MemberId = MemberId(0);
+pub(super) const MEMBER: AccountId = AccountId(0);
 const SIGNATURE: Signature = Signature([0; 64]);
-pub(super) const MEMBER_COUNT: u16 = 4;
+pub(super) const MEMBER_COUNT: u32 = 4;
 const DEPOSIT: u64 = 1_000_000;
 
 pub(super) struct Fixture {
@@ -51,10 +51,10 @@ pub(super) struct Fixture {
 impl Fixture {
     pub fn new(seed: u64) -> Self {
         let (network, directory) =
-            (TestNetwork::new(MEMBER_COUNT.into(), DEPOSIT), TempDir::new().unwrap());
-        let batch = network.create_batch(&Cut::new(&network.committee), MEMBER, &[]);
+            (TestNetwork::new(MEMBER_COUNT as usize, DEPOSIT), TempDir::new().unwrap());
+        let batch = network.create_batch(&Cut::new(&network.membership), MEMBER, &[]);
         let identity = Identity { network_id: Digest::default(), member: MEMBER, replica: 0 };
-        let pairs = vec![SettledPair::default(); usize::from(MEMBER_COUNT) + 1];
+        let pairs = vec![SettledPair::default(); (MEMBER_COUNT as usize) + 1];
         Self {
             certified: network.certify(&batch, &[MEMBER]).certified.clone(),
             network,
@@ -72,7 +72,7 @@ impl Fixture {
     }
 
     pub fn open_reports(&self) -> Reports {
-        let ledger = LedgerClient::new("http://unused.invalid", self.network.committee.clone());
+        let ledger = LedgerClient::new("http://unused.invalid", self.network.membership.clone());
         let reader = self.storage.history.create_reader();
         Reports {
             segment_bytes: 3_000,
@@ -83,7 +83,7 @@ impl Fixture {
     fn create_row(
         &mut self,
         direction: Direction,
-        counterparty: MemberId,
+        counterparty: AccountId,
         status: PaymentStatus,
     ) -> Row<'static> {
         let [id, reference] =
@@ -102,10 +102,10 @@ impl Fixture {
     }
 
     /// Returns the next batch of `payer`, and the payments in it that concern the member.
-    fn create_batch(&mut self, payer: MemberId) -> (CertifiedHeader, Vec<Row<'static>>) {
+    fn create_batch(&mut self, payer: AccountId) -> (CertifiedHeader, Vec<Row<'static>>) {
         let (count, mut certified) = (self.rng.random_range(1..6), self.certified.clone());
         let first_sequence = self.pairs[payer.index()].next_sequence;
-        let leaves = vec![Digest::default(); MEMBER_COUNT.into()];
+        let leaves = vec![Digest::default(); MEMBER_COUNT as usize];
         certified.proof = MerkleTree::new(leaves).create_proof(payer.index());
         let header = &mut certified.header;
         header.body = HeaderBody::Payments {
@@ -119,7 +119,7 @@ impl Fixture {
         let create_row = |sequence| {
             let status = PaymentStatus::Saved { sequence };
             if payer == MEMBER {
-                let payee = MemberId(self.rng.random_range(1..=MEMBER_COUNT));
+                let payee = AccountId(self.rng.random_range(1..=MEMBER_COUNT));
                 let row = self.create_row(Direction::Outgoing, payee, status);
                 self.pairs[payee.index()].sent += row.amount;
                 row
@@ -162,7 +162,7 @@ impl Fixture {
         let (mut late_batches, mut undetailed_amount) = (Vec::new(), 0);
         for _ in 0..count {
             self.time_ms += self.rng.random_range(0..3);
-            let payer = MemberId(self.rng.random_range(0..MEMBER_COUNT));
+            let payer = AccountId(self.rng.random_range(0..MEMBER_COUNT));
             let (certified, mut rows) = self.create_batch(payer);
             if payer == MEMBER {
                 let payments = rows.iter().map(|row| Arc::new(create_payment(row))).collect();
@@ -179,7 +179,7 @@ impl Fixture {
                 let failure = *failures.choose(&mut self.rng).unwrap();
                 let row = self.create_row(
                     Direction::Outgoing,
-                    MemberId(1),
+                    AccountId(1),
                     PaymentStatus::Failed(failure),
                 );
                 self.append_entry(HistoryBody::Failed(create_payment(&row), failure), vec![row]);
@@ -213,7 +213,7 @@ impl Fixture {
     /// Appends a batch that follows a seal, and then the details of the batch with the same index key.
     pub fn append_late_details_after_seal(&mut self) {
         let [(old, old_rows), (mut new, new_rows)] =
-            [(); 2].map(|()| self.create_batch(MemberId(1)));
+            [(); 2].map(|()| self.create_batch(AccountId(1)));
         new.header.index = old.header.index + (1 << 40);
         self.add_receipt(create_receipt(new, &new_rows), new_rows);
         self.append_entry(HistoryBody::DetailsReceived(create_receipt(old, &old_rows)), old_rows);
@@ -226,7 +226,7 @@ impl Fixture {
             shortfall: 1,
         };
         for queue_index in 0..count {
-            let row = self.create_row(Direction::Outgoing, MemberId(2), status);
+            let row = self.create_row(Direction::Outgoing, AccountId(2), status);
             let remittance = Remittance::new(format!("queued {queue_index}"), String::new());
             let (payee, amount, accepted_at_ms) = (row.counterparty, row.amount, row.time_ms);
             let view = PaymentView {
@@ -330,7 +330,7 @@ impl Fixture {
         self.settled_pairs = self.pairs.clone();
         let sum =
             |get: fn(&SettledPair) -> u64| u128::from(self.pairs.iter().map(get).sum::<u64>());
-        let withdrawn = self.pairs[usize::from(MEMBER_COUNT)].sent.into();
+        let withdrawn = self.pairs[MEMBER_COUNT as usize].sent.into();
         let account = SettledAccount {
             deposited: u128::from(DEPOSIT + 50 * number),
             received: sum(|pair| pair.received),

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{AcceptedHeads, LedgerSigned, LedgerView, SignedCut};
 use kupari_types::testing::TestNetwork;
@@ -27,7 +27,7 @@ pub fn create_backup(
     identity: Identity,
     output: &Path,
 ) -> Result<BackupSummary, StorageError> {
-    storage::create_backup(source, identity, &NETWORK.committee, output, &BackupOptions::default())
+    storage::create_backup(source, identity, &NETWORK.membership, output, &BackupOptions::default())
 }
 
 pub fn restore_backup(
@@ -39,7 +39,7 @@ pub fn restore_backup(
     storage::restore_backup(
         backup,
         identity,
-        &NETWORK.committee,
+        &NETWORK.membership,
         output,
         existing_data,
         &CancellationToken::new(),
@@ -57,12 +57,12 @@ fn find_state_index(data_directory: &Path, model: &Model) -> usize {
 
 /// Returns a `ledger-cut` file without a checksum, as earlier programs wrote it.
 fn encode_cut(height: u64) -> Vec<u8> {
-    let TestNetwork { committee, ledger_keys, .. } = &*NETWORK;
-    let view = LedgerView { height, ..LedgerView::from_genesis(committee) };
+    let TestNetwork { membership, ledger_keys, .. } = &*NETWORK;
+    let view = LedgerView { height, ..LedgerView::from_genesis(membership) };
     let heads = AcceptedHeads { block: view.get_block_id(), entries: Vec::new() };
     encode(&SignedCut {
-        view: LedgerSigned::sign(committee, &**ledger_keys, view),
-        heads: LedgerSigned::sign(committee, &**ledger_keys, heads),
+        view: LedgerSigned::sign(membership, &**ledger_keys, view),
+        heads: LedgerSigned::sign(membership, &**ledger_keys, heads),
     })
 }
 
@@ -184,7 +184,7 @@ fn restore_never_overwrites_and_rejects_a_wrong_or_damaged_backup() {
         restore_as(IDENTITY, ExistingData::Refuse),
         Err(StorageError::NotEmpty { .. })
     ));
-    let other_member = Identity { member: MemberId(9), ..IDENTITY };
+    let other_member = Identity { member: AccountId(9), ..IDENTITY };
     assert!(matches!(
         restore_as(other_member, ExistingData::MoveAside),
         Err(StorageError::WrongMember { .. })
@@ -269,7 +269,7 @@ fn backup_fails_if_the_node_may_lack_acknowledged_writes() {
     fs::remove_dir_all(backup).unwrap();
     assert!(matches!(get_error(), StorageError::NotInSync { .. }));
     let options = BackupOptions { allow_incomplete: true, ..BackupOptions::default() };
-    storage::create_backup(data, IDENTITY, &NETWORK.committee, backup, &options).unwrap();
+    storage::create_backup(data, IDENTITY, &NETWORK.membership, backup, &options).unwrap();
 }
 
 #[test]
@@ -308,7 +308,7 @@ fn interrupted_or_killed_copy_leaves_no_partial_directory() {
     abandoned_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
     let options = BackupOptions::default();
     options.cancellation.cancel();
-    storage::create_backup(data, IDENTITY, &NETWORK.committee, backup, &options).unwrap_err();
+    storage::create_backup(data, IDENTITY, &NETWORK.membership, backup, &options).unwrap_err();
     assert_eq!(fs::read_dir(backups.get_path()).unwrap().count(), 0);
     drop(TestNode::open(data).unwrap());
     assert!(!abandoned_paths[0].exists());
@@ -318,7 +318,7 @@ fn interrupted_or_killed_copy_leaves_no_partial_directory() {
     storage::restore_backup(
         backup,
         IDENTITY,
-        &NETWORK.committee,
+        &NETWORK.membership,
         data,
         ExistingData::MoveAside,
         &options.cancellation,

@@ -13,7 +13,7 @@ use kupari_protocol::history::{
 use kupari_replication::{Entry, Payload, Position, Snapshot, StoredLog, Term, Write};
 use kupari_types::encoding::encode;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{CertifiedHeader, Cut, Digest, MemberId, Remittance};
+use kupari_types::{AccountId, CertifiedHeader, Cut, Digest, Remittance};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -23,7 +23,7 @@ use crate::storage::recovery::recover_storage;
 use crate::storage::{DiskHistory, Identity, LogQueue, Repair, StorageError, get_history_position};
 
 pub const IDENTITY: Identity =
-    Identity { network_id: Digest([7; 32]), member: MemberId(3), replica: 0 };
+    Identity { network_id: Digest([7; 32]), member: AccountId(3), replica: 0 };
 
 /// Small enough that a few dozen entries cause flushes and compactions.
 const INDEX_OPTIONS: IndexOptions = IndexOptions {
@@ -37,8 +37,8 @@ const ID_COUNT: u32 = 400;
 
 static CERTIFIED_HEADER: LazyLock<CertifiedHeader> = LazyLock::new(|| {
     let network = TestNetwork::new(4, 100);
-    let batch = network.create_batch(&Cut::new(&network.committee), MemberId(0), &[]);
-    network.certify(&batch, &[MemberId(0), MemberId(1), MemberId(2)]).certified.clone()
+    let batch = network.create_batch(&Cut::new(&network.membership), AccountId(0), &[]);
+    network.certify(&batch, &[AccountId(0), AccountId(1), AccountId(2)]).certified.clone()
 });
 
 /// An open storage whose log thread is running.
@@ -103,7 +103,7 @@ pub fn create_random(seed: u64) -> StdRng {
 pub fn create_payment(id: String, reference: String) -> AcceptedPayment {
     let request = PaymentRequest {
         remittance: Remittance::new(id, reference),
-        payee: MemberId(1),
+        payee: AccountId(1),
         amount: 1,
         options: Default::default(),
     };

@@ -3,7 +3,7 @@
 use std::fs;
 
 use kupari_replication::StoredLog;
-use kupari_types::{Digest, MemberId};
+use kupari_types::{AccountId, Digest};
 
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random};
@@ -56,7 +56,7 @@ fn data_of_another_network_member_or_format_is_refused_unchanged() {
     );
     assert_refused(
         &disk,
-        Identity { member: MemberId(4), ..IDENTITY },
+        Identity { member: AccountId(4), ..IDENTITY },
         "member 3, not to member 4",
     );
     fs::write(disk.get_path().join("format-version"), "99\n").unwrap();

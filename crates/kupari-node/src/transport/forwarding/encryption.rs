@@ -7,7 +7,7 @@
 
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{AccountId, Membership};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
@@ -15,21 +15,23 @@ pub(super) const SALT_BYTES: usize = 16;
 
 /// The secret that one member shares with another.
 pub(super) struct PairCipher {
-    local: MemberId,
-    remote: MemberId,
+    local: AccountId,
+    remote: AccountId,
     secret: Prk,
 }
 
 impl PairCipher {
     pub fn new(
-        committee: &Committee,
+        membership: &Membership,
         keys: &SecretKeys,
-        local: MemberId,
-        remote: MemberId,
+        local: AccountId,
+        remote: AccountId,
     ) -> Self {
-        let shared_secret =
-            keys.compute_shared_secret(&committee.genesis().members[remote.index()].signing_key);
-        let secret = Salt::new(HKDF_SHA256, &committee.network_id().0).extract(&shared_secret);
+        let shared_secret = keys.compute_shared_secret(
+            &membership.config.genesis().members[remote.index()].signing_key,
+        );
+        let secret =
+            Salt::new(HKDF_SHA256, &membership.config.network_id().0).extract(&shared_secret);
         Self { local, remote, secret }
     }
 
@@ -54,7 +56,11 @@ impl PairCipher {
     }
 
     /// A key encrypts one message, so its nonce is constant.
-    fn derive_key(&self, direction: [MemberId; 2], salt: [u8; SALT_BYTES]) -> (LessSafeKey, Nonce) {
+    fn derive_key(
+        &self,
+        direction: [AccountId; 2],
+        salt: [u8; SALT_BYTES],
+    ) -> (LessSafeKey, Nonce) {
         let info = encode(&("kupari forwarded message", direction, salt));
         let key = self.secret.expand(&[&info], &CHACHA20_POLY1305).map(UnboundKey::from);
         let key = LessSafeKey::new(key.expect("HKDF can produce 32 bytes"));
@@ -73,7 +79,7 @@ mod tests {
         let network = TestNetwork::new(3, 0);
         let create_cipher = |local: u16, remote| {
             let keys = &network.keys[usize::from(local)];
-            PairCipher::new(&network.committee, keys, MemberId(local), MemberId(remote))
+            PairCipher::new(&network.membership, keys, AccountId(local.into()), AccountId(remote))
         };
         let plaintext = b"invoice 1001".to_vec();
         let ciphertext = create_cipher(0, 1).encrypt_message(plaintext.clone());

@@ -13,12 +13,12 @@ use super::super::reader::{Received, read_frames};
 use super::*;
 
 /// The number of largest messages that a pool holds.
-const POOL_MESSAGE_COUNT: u16 = (PEER_POOL_BYTES / MAX_PEER_MESSAGE_BYTES) as u16;
+const POOL_MESSAGE_COUNT: u32 = (PEER_POOL_BYTES / MAX_PEER_MESSAGE_BYTES) as u32;
 
 impl Fixture {
     /// Connects as `member` to `node`, which is node 0.1, without a transport that would read.
-    pub async fn open_raw_link(&self, node: &mut TestNode, member: u16) -> Connection {
-        let handshaker = self.create_handshaker(create_node_id(member, 0), member.into());
+    pub async fn open_raw_link(&self, node: &mut TestNode, member: u32) -> Connection {
+        let handshaker = self.create_handshaker(create_node_id(member, 0), member as usize);
         let connection = self.dial(&handshaker).await.unwrap();
         node.expect_link(create_peer(member), true).await;
         connection
@@ -27,7 +27,7 @@ impl Fixture {
 
 #[tokio::test]
 async fn stalled_large_messages_are_evicted_in_favor_of_a_new_one() {
-    let fixture = Fixture::new(usize::from(POOL_MESSAGE_COUNT) + 2);
+    let fixture = Fixture::new((POOL_MESSAGE_COUNT as usize) + 2);
     let mut node = fixture.start_listening_leader(0, 1);
     let (body, mut pingers) = (vec![7; MAX_PEER_MESSAGE_BYTES], Vec::new());
     let frames = encode_frames(&body);
@@ -44,7 +44,7 @@ async fn stalled_large_messages_are_evicted_in_favor_of_a_new_one() {
 
 #[tokio::test]
 async fn unread_answers_to_many_members_close_the_link_with_the_oldest() {
-    let fixture = Fixture::new(usize::from(POOL_MESSAGE_COUNT) + 2);
+    let fixture = Fixture::new((POOL_MESSAGE_COUNT as usize) + 2);
     let mut node = fixture.start_listening_leader(0, 1);
     let mut pingers = Vec::new();
     for member in 1..=POOL_MESSAGE_COUNT + 1 {
@@ -66,11 +66,11 @@ async fn unread_answers_to_many_members_close_the_link_with_the_oldest() {
 /// Reads `frames` again and again from each of `members` for `duration_ms`. Returns their message counts.
 async fn read_flood(
     budget: &PeerBudget,
-    members: &[u16],
+    members: &[u32],
     frames: &Bytes,
     duration_ms: u64,
 ) -> Vec<u64> {
-    let read_link = async |&member: &u16| {
+    let read_link = async |&member: &u32| {
         let (message_count, eviction) = (Cell::new(0), CancellationToken::new());
         let deliver = |received| {
             message_count
@@ -78,7 +78,7 @@ async fn read_flood(
         };
         let reader =
             StreamReader::new(futures_util::stream::repeat(frames.clone()).map(io::Result::Ok));
-        let budget = Some((budget.clone(), MemberId(member)));
+        let budget = Some((budget.clone(), AccountId(member)));
         let reading = read_frames(reader, &PEER_LIMITS, budget, &eviction, deliver);
         assert!(timeout(Duration::from_millis(duration_ms), reading).await.is_err());
         message_count.get()

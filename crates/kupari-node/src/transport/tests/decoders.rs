@@ -43,7 +43,8 @@ async fn fuzz_hello() {
         if let Ok((hello, _)) = Hello::receive(&mut stream, admit).await {
             assert_eq!((hello.network_id, hello.listener), (valid.network_id, valid.listener));
             assert!(
-                fixture.network.committee.contains(hello.dialer.member) && hello.dialer.replica < 3
+                fixture.network.membership.registry.contains(hello.dialer.member)
+                    && hello.dialer.replica < 3
             );
         }
     }
@@ -59,7 +60,7 @@ async fn fuzz_frames() {
             Received::Header(header) => delivered.borrow_mut().extend(header.to_bytes()),
             Received::Message(message) => delivered.borrow_mut().extend(message.bytes),
         };
-        let budget = Some((PeerBudget::new(2), MemberId(0)));
+        let budget = Some((PeerBudget::new(2), AccountId(0)));
         let Err(_) = read_frames(&bytes[..], &PEER_LIMITS, budget, &eviction, deliver).await;
         assert!(bytes.starts_with(&delivered.borrow()), "{bytes:?}");
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const MEMBER_COUNT: u16 = 5;
+const MEMBER_COUNT: u32 = 5;
 
 /// Returns the leaders of members 0 and 1, and those of the carriers.
 async fn start_leaders(fixture: &Fixture) -> ([TestNode; 2], Vec<TestNode>) {
@@ -19,13 +19,13 @@ async fn start_leaders(fixture: &Fixture) -> ([TestNode; 2], Vec<TestNode>) {
 
 fn forward_message(sender: &TestNode, bytes: Vec<u8>) {
     sender.run_command(|transport| {
-        transport.send_or_forward_message(MemberId(1), Traffic::ORDERED, bytes.into());
+        transport.send_or_forward_message(AccountId(1), Traffic::ORDERED, bytes.into());
     });
 }
 
 #[tokio::test]
 async fn message_arrives_once_through_several_carriers() {
-    let fixture = Fixture::new(MEMBER_COUNT.into());
+    let fixture = Fixture::new(MEMBER_COUNT as usize);
     let ([sender, mut receiver], _carriers) = start_leaders(&fixture).await;
     for byte_count in [1, 100_000, 2, 3] {
         forward_message(&sender, vec![7; byte_count]);
@@ -35,7 +35,7 @@ async fn message_arrives_once_through_several_carriers() {
 
 #[tokio::test]
 async fn carrier_cannot_forge_a_message_or_name_an_unknown_member() {
-    let fixture = Fixture::new(MEMBER_COUNT.into());
+    let fixture = Fixture::new(MEMBER_COUNT as usize);
     let ([sender, mut receiver], carriers) = start_leaders(&fixture).await;
     for tag in [0xfd, 0xfe] {
         carriers[0].send_message(create_peer(1), vec![tag]);

@@ -74,7 +74,7 @@ async fn live_message_overtakes_a_large_repair_message_and_both_are_counted() {
     });
     let (report, round_trips) = response.await.unwrap();
     assert_eq!(report.counters["repair"].sent_bytes, repair.len() as u64);
-    assert!(matches!(round_trips[..], [(MemberId(1), _)]));
+    assert!(matches!(round_trips[..], [(AccountId(1), _)]));
 }
 
 #[tokio::test]
@@ -151,7 +151,7 @@ async fn reloaded_routes_cut_a_link_and_restore_it_at_a_new_address() {
     let mut fixture = Fixture::new(2);
     let (mut first, mut second) = connect_leaders(&fixture).await;
     let mut routes = fixture.get_routes();
-    routes.deny_list.0.insert((MemberId(1), None));
+    routes.deny_list.0.insert((AccountId(1), None));
     first.set_routes(routes);
     first.expect_link(create_peer(1), false).await;
     second.expect_link(create_peer(0), false).await;
@@ -239,7 +239,7 @@ async fn standby_node_gets_member_traffic_only_once_it_leads() {
     assert_eq!(sender.receive_message(create_peer(1)).await, "request");
     sender.send_message(create_peer(1), "bundle");
     sender.run_command(|transport| {
-        transport.send_to_all_nodes(MemberId(1), Traffic::ORDERED, &"reply".into());
+        transport.send_to_all_nodes(AccountId(1), Traffic::ORDERED, &"reply".into());
     });
     assert_eq!(leader.receive_message(create_peer(0)).await, "bundle");
     assert_eq!(standby.receive_message(create_peer(0)).await, "reply");

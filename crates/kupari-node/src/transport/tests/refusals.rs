@@ -11,10 +11,10 @@ impl Fixture {
     /// Returns a handshaker that claims to be `local`, with the key of member `key_index`.
     pub fn create_handshaker(&self, local: NodeId, key_index: usize) -> Handshaker {
         let tls = Tls::new(&self.network.keys[key_index]).unwrap();
-        let committee = self.network.committee.clone();
-        let policy = Mutex::new(Policy::new(&committee));
+        let membership = self.network.membership.clone();
+        let policy = Mutex::new(Policy::new(&membership));
         policy.lock().unwrap().is_leading = true;
-        Handshaker { committee, local, replica_count: 3, tls, policy }
+        Handshaker { membership, local, replica_count: 3, tls, policy }
     }
 
     /// Dials node 0.1, which is the one under test.
@@ -29,7 +29,7 @@ impl Fixture {
     pub fn create_hello(&self) -> Hello {
         let (dialer, listener) = (create_node_id(1, 0), create_node_id(0, 1));
         Hello {
-            network_id: *self.network.committee.network_id(),
+            network_id: *self.network.membership.config.network_id(),
             dialer,
             listener,
             replica_count: 3,

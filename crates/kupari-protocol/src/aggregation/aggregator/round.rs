@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Digest, MemberId, MemberSet};
+use kupari_types::{AccountId, Digest, MemberSet};
 
 use crate::aggregation::shares::ShareCollector;
 use crate::chain::Chain;
@@ -24,9 +24,9 @@ pub(super) struct BundleRound {
     pub blocks_until_ms: Option<u64>,
     pub shares: ShareCollector,
     refusers: MemberSet,
-    objection_counts: BTreeMap<MemberId, usize>,
+    objection_counts: BTreeMap<AccountId, usize>,
     /// By member, the payers whose batches it last said that it cannot endorse.
-    objected_payers: BTreeMap<MemberId, MemberSet>,
+    objected_payers: BTreeMap<AccountId, MemberSet>,
     /// The payers that became suspects when the round was late.
     pub suspected_payers: MemberSet,
     /// Whether a payer in the bundle has been isolated since it was sent.
@@ -56,13 +56,13 @@ impl BundleRound {
     }
 
     /// Notes that `from` cannot endorse the batches of `payers`, whatever the reason.
-    pub fn note_objection(&mut self, from: MemberId, payers: impl Iterator<Item = MemberId>) {
+    pub fn note_objection(&mut self, from: AccountId, payers: impl Iterator<Item = AccountId>) {
         let payers = payers.filter(|&payer| self.bundle.find_batch(payer).is_some());
         self.objected_payers.insert(from, payers.collect());
     }
 
     /// Iterates over the members that have objected and not endorsed, with the payers that they named.
-    pub fn iter_objections(&self) -> impl Iterator<Item = (MemberId, &MemberSet)> {
+    pub fn iter_objections(&self) -> impl Iterator<Item = (AccountId, &MemberSet)> {
         let objections = self.objected_payers.iter().map(|(&member, payers)| (member, payers));
         objections.filter(|&(member, _)| !self.shares.has_share(member))
     }
@@ -74,7 +74,7 @@ impl BundleRound {
         step: &mut Step,
         chain: &mut Chain,
         pacemaker: &Pacemaker,
-        from: MemberId,
+        from: AccountId,
         objections: Vec<Objection>,
         isolated_until_ms: &mut [u64],
     ) -> Result<(), InvalidData> {
@@ -95,7 +95,7 @@ impl BundleRound {
             }
             if let Some(conflict) = &conflict {
                 if !conflict.header.conflicts_with(batch.header())
-                    || !conflict.verify(&step.committee)
+                    || !conflict.verify(&step.membership)
                 {
                     return Err(InvalidData("false conflict"));
                 }
@@ -110,7 +110,7 @@ impl BundleRound {
             let block_height = step.state().cut().get_block_height(payer);
             if conflict.is_some()
                 || chain.named_blocks.is_outdated(block_height)
-                || *count > step.committee.fault_tolerance()
+                || *count > step.membership.committee.fault_tolerance()
             {
                 tracing::debug!(
                     payer = payer.0,
@@ -123,11 +123,12 @@ impl BundleRound {
         }
         // While a quorum is still possible, the round gets its usual time: otherwise one Byzantine member
         // could double the number of bundles with evidence against an accomplice.
-        let committee = &step.committee;
-        let may_endorse = |&member: &MemberId| {
+        let membership = &step.membership;
+        let may_endorse = |&member: &AccountId| {
             !self.refusers.contains(member) && step.peers.is_reachable(member, step.now_ms())
         };
-        let is_hopeless = committee.members().filter(may_endorse).count() < committee.quorum_size();
+        let is_hopeless = membership.registry.accounts().filter(may_endorse).count()
+            < membership.committee.quorum_size();
         if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_refused) {
             let grace_ms = if is_hopeless { 0 } else { 2 * pacemaker.get_round_ms() };
             *blocks_until_ms = (*blocks_until_ms).min(self.started_ms + grace_ms);

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 
 use super::round::ISOLATION_MS;
 use crate::chain::pacemaker::Pacemaker;
@@ -23,13 +23,13 @@ struct Isolation {
 
 #[derive(Default)]
 pub(super) struct Suspects {
-    isolations: BTreeMap<MemberId, Isolation>,
+    isolations: BTreeMap<AccountId, Isolation>,
     /// By member, how often its objections have been followed.
-    followed_counts: BTreeMap<MemberId, u64>,
+    followed_counts: BTreeMap<AccountId, u64>,
 }
 
 impl Suspects {
-    pub fn is_isolated(&self, payer: MemberId, now_ms: u64) -> bool {
+    pub fn is_isolated(&self, payer: AccountId, now_ms: u64) -> bool {
         self.isolations.get(&payer).is_some_and(|isolation| now_ms < isolation.until_ms)
     }
 
@@ -41,7 +41,7 @@ impl Suspects {
         &mut self,
         step: &Step,
         pacemaker: &Pacemaker,
-        mut objections: Vec<(MemberId, &MemberSet)>,
+        mut objections: Vec<(AccountId, &MemberSet)>,
     ) -> MemberSet {
         objections.sort_by_key(|(member, payers)| {
             (self.followed_counts.get(member).copied(), payers.len())
@@ -49,7 +49,7 @@ impl Suspects {
         let (mut isolated, now_ms) = (MemberSet::default(), step.now_ms());
         for (member, payers) in objections {
             let union = MemberSet::from_iter(isolated.iter().chain(payers.iter()));
-            if union.len() <= step.committee.fault_tolerance() {
+            if union.len() <= step.membership.committee.fault_tolerance() {
                 isolated = union;
                 *self.followed_counts.entry(member).or_default() += 1;
             }

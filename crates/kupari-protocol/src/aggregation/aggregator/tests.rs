@@ -7,12 +7,12 @@ use crate::chain::apply::apply_certified;
 
 #[test]
 fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
-    let (network, honest_payer) = (TestNetwork::new(300, 1 << 20), MemberId(100));
+    let (network, honest_payer) = (TestNetwork::new(300, 1 << 20), AccountId(100));
     let mut step = Step::from_test_network(&network);
     let chain = &mut Chain::from_test_step(&step);
-    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
     let mut aggregator = Aggregator::new(&step);
-    for payer in (1..=honest_payer.0).map(MemberId) {
+    for payer in (1..=honest_payer.0).map(AccountId) {
         let skip = Arc::new(network.create_batch(step.state().cut(), payer, &[]));
         let head = network.certify(&skip, &[payer]);
         _ = apply_certified(&mut step, chain, Vec::new(), vec![(skip, head)]).unwrap();
@@ -20,7 +20,7 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
         let batch = network.create_batch(
             step.state().cut(),
             payer,
-            &vec![(MemberId(299), 1); payment_count],
+            &vec![(AccountId(299), 1); payment_count],
         );
         aggregator.enqueue_batch(&mut step, chain, payer, batch.into());
     }
@@ -39,14 +39,14 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
 
 #[test]
 fn batch_with_a_self_payment_is_invalid() {
-    let (network, payer) = (TestNetwork::new(4, 10), MemberId(1));
+    let (network, payer) = (TestNetwork::new(4, 10), AccountId(1));
     let mut step = Step::from_test_network(&network);
     let chain = &mut Chain::from_test_step(&step);
-    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
     let batch = Arc::new(network.pay(
         &mut step.state().cut().clone(),
         payer,
-        &[(MemberId(2), 1), (payer, 1)],
+        &[(AccountId(2), 1), (payer, 1)],
     ));
     assert!(Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone()).is_err());
     let (mut endorser, bundle) =
@@ -57,12 +57,12 @@ fn batch_with_a_self_payment_is_invalid() {
 #[test]
 fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
     let network = TestNetwork::new(4, 10);
-    let [own_payer, objector, blocking_payer, certified_payer] = [0, 1, 2, 3].map(MemberId);
-    let (ranking, relay) = (Ranking::new(&network.committee), Relay::default());
+    let [own_payer, objector, blocking_payer, certified_payer] = [0, 1, 2, 3].map(AccountId);
+    let (ranking, relay) = (Ranking::new(&network.membership), Relay::default());
     // The certified round is an isolated one, or a shared one.
     for blocks_until_ms in [None, Some(0)] {
         let mut step = Step::from_test_network(&network);
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
         let mut aggregator = Aggregator::new(&step);
         let create_skip = |payer| Arc::new(network.create_batch(step.state().cut(), payer, &[]));
         let failing_batches = Vec::from([own_payer, blocking_payer].map(create_skip));
@@ -78,7 +78,7 @@ fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
 
         aggregator.start_round(&mut step, certified_batches, blocks_until_ms);
         let root = aggregator.rounds.last().unwrap().root;
-        let message = Certificate::get_endorsed_message(&network.committee, &root);
+        let message = Certificate::get_endorsed_message(&network.membership, &root);
         for signer in [own_payer, blocking_payer, certified_payer] {
             let endorsement = network.keys[signer.index()].endorse(&message);
             aggregator.handle_endorsement(signer, &root, endorsement);

@@ -24,20 +24,20 @@ impl Fixture {
     fn new(member_count: usize) -> Self {
         let network = TestNetwork::new(member_count, DEPOSIT);
         let step = Step::from_test_network(&network);
-        let (ranking, endorser) = (Ranking::new(&network.committee), Endorser::new(member_count));
+        let (ranking, endorser) = (Ranking::new(&network.membership), Endorser::new(member_count));
         let chain = Chain::from_test_step(&step);
-        let pacemaker = Pacemaker::new(&step.tuning, step.committee.member_count());
+        let pacemaker = Pacemaker::new(&step.tuning, step.membership.registry.account_count());
         Self { network, step, chain, pacemaker, ranking, endorser }
     }
 
-    fn create_batch(&self, payer: u16, payments: &[(MemberId, u64)]) -> Arc<Batch> {
-        self.network.create_batch(self.step.state().cut(), MemberId(payer), payments).into()
+    fn create_batch(&self, payer: u32, payments: &[(AccountId, u64)]) -> Arc<Batch> {
+        self.network.create_batch(self.step.state().cut(), AccountId(payer), payments).into()
     }
 
     /// Certifies and applies the next batch of `payer`.
-    fn apply_batch(&mut self, payer: u16, payments: &[(MemberId, u64)]) -> Arc<Batch> {
+    fn apply_batch(&mut self, payer: u32, payments: &[(AccountId, u64)]) -> Arc<Batch> {
         let batch = self.create_batch(payer, payments);
-        let head = self.network.certify(&batch, &[MemberId(0)]);
+        let head = self.network.certify(&batch, &[AccountId(0)]);
         assert!(
             apply_certified(
                 &mut self.step,
@@ -51,12 +51,12 @@ impl Fixture {
         batch
     }
 
-    fn receive_bundle(&mut self, aggregator: u16, batches: Vec<Arc<Batch>>) {
+    fn receive_bundle(&mut self, aggregator: u32, batches: Vec<Arc<Batch>>) {
         let (bundle, now_ms) = (Arc::new(Bundle { batches }), self.step.now_ms());
         let result = self.endorser.handle_bundle(
             &self.step,
             &self.pacemaker,
-            MemberId(aggregator),
+            AccountId(aggregator),
             bundle,
             now_ms,
         );
@@ -81,11 +81,11 @@ impl Fixture {
 
 #[test]
 fn unverified_certificate_of_applied_batches_is_ignored() {
-    let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+    let (network, payer) = (TestNetwork::new(4, 0), AccountId(1));
     let (mut step, mut endorser) = (Step::from_test_network(&network), Endorser::new(4));
     let chain = &mut Chain::from_test_step(&step);
-    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
-    let mut cut = Cut::new(&network.committee);
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
+    let mut cut = Cut::new(&network.membership);
     let bundle = Arc::new(Bundle { batches: vec![network.pay(&mut cut, payer, &[]).into()] });
     let valid = cut.get_head(payer).unwrap().certified.certificate.clone();
     let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
@@ -104,9 +104,9 @@ fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
     }
     // The last batch of each bundle lacks its predecessor or its funds.
     let mut later_cut = fixture.step.state().cut().clone();
-    fixture.network.pay(&mut later_cut, MemberId(21), &[]);
-    let second_skip = Arc::new(fixture.network.create_batch(&later_cut, MemberId(21), &[]));
-    let overdraft = fixture.create_batch(20, &[(MemberId(1), DEPOSIT + 1)]);
+    fixture.network.pay(&mut later_cut, AccountId(21), &[]);
+    let second_skip = Arc::new(fixture.network.create_batch(&later_cut, AccountId(21), &[]));
+    let overdraft = fixture.create_batch(20, &[(AccountId(1), DEPOSIT + 1)]);
     let skips: Vec<_> = (3..12).map(|payer| fixture.create_batch(payer, &[])).collect();
     for (aggregator, last) in (20..30).zip([second_skip, overdraft].iter().cycle()) {
         fixture.receive_bundle(aggregator, skips.iter().chain([last]).cloned().collect());
@@ -116,11 +116,11 @@ fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
         assert_eq!(fixture.count_validated_batches(100), 0);
     }
     fixture.apply_batch(21, &[]);
-    fixture.apply_batch(2, &[(MemberId(20), 1)]);
+    fixture.apply_batch(2, &[(AccountId(20), 1)]);
     let turn_ms = fixture.pacemaker.get_interval_ms() / 3;
     assert_eq!(fixture.count_validated_batches(turn_ms), 10);
     assert_eq!(fixture.count_validated_batches(1_000), 90);
-    assert!(fixture.step.state().get_lock(MemberId(20)).is_some());
+    assert!(fixture.step.state().get_lock(AccountId(20)).is_some());
 }
 
 #[test]
@@ -132,18 +132,18 @@ fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
     fixture.count_validated_batches(100);
     assert!(matches!(
         fixture.step.effects.as_slice(),
-        [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Chain(ChainMessage::Announce(heads)) }]
-            if *heads == [(MemberId(1), 1)]
+        [Effect::SendPeer { to: AccountId(20), message: PeerMessage::Chain(ChainMessage::Announce(heads)) }]
+            if *heads == [(AccountId(1), 1)]
     ));
-    assert!(fixture.step.state().get_lock(MemberId(2)).is_some());
+    assert!(fixture.step.state().get_lock(AccountId(2)).is_some());
 }
 
 /// Returns an endorser that is connected to 300 members, and 100 of them that it does not expect.
-fn create_connected_fixture() -> (Fixture, Vec<u16>) {
+fn create_connected_fixture() -> (Fixture, Vec<u32>) {
     let mut fixture = Fixture::new(300);
-    (1..300).for_each(|member| fixture.step.peers.set_connected(MemberId(member), true));
+    (1..300).for_each(|member| fixture.step.peers.set_connected(AccountId(member), true));
     let is_unexpected =
-        |&member: &u16| !fixture.ranking.is_expected(&fixture.step, MemberId(member));
+        |&member: &u32| !fixture.ranking.is_expected(&fixture.step, AccountId(member));
     let members = (1..299).filter(is_unexpected).take(100).collect();
     (fixture, members)
 }
@@ -155,9 +155,9 @@ fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() 
     let selected = fixture.ranking.select_aggregator(&fixture.step).0;
     let mut batches = Vec::from_iter((1..=20).map(|payer| {
         fixture.apply_batch(payer, &[]);
-        fixture.create_batch(payer, &[(MemberId(299), 1); MAX_BATCH_PAYMENTS])
+        fixture.create_batch(payer, &[(AccountId(299), 1); MAX_BATCH_PAYMENTS])
     }));
-    let filler = fixture.create_batch(1, &[(MemberId(299), 1); 28_180]);
+    let filler = fixture.create_batch(1, &[(AccountId(299), 1); 28_180]);
     for (&flooder, index) in flooders.iter().flat_map(|flooder| [flooder; 3]).zip(1_000..) {
         let mut signed = filler.signed().clone();
         signed.header.index = index;
@@ -166,7 +166,7 @@ fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() 
     fixture.receive_bundle(unexpected, batches.split_off(19));
     fixture.receive_bundle(selected, batches);
     assert_eq!(fixture.count_validated_batches(100), 20);
-    assert!((1..=20).all(|payer| fixture.step.state().get_lock(MemberId(payer)).is_some()));
+    assert!((1..=20).all(|payer| fixture.step.state().get_lock(AccountId(payer)).is_some()));
     assert!(
         fixture.endorser.bundles.iter().map(|held| held.byte_count).sum::<usize>()
             <= MAX_HELD_BYTES
@@ -180,7 +180,7 @@ fn flooders_get_a_fixed_rate_and_a_payer_that_collects_its_own_quorum_passes_the
         let (&payer, flooders) = members.split_last().unwrap();
         let batches = Vec::from_iter(flooders.iter().map(|&flooder| {
             fixture.apply_batch(flooder, &[]);
-            fixture.create_batch(flooder, &vec![(MemberId(299), 1); payment_count])
+            fixture.create_batch(flooder, &vec![(AccountId(299), 1); payment_count])
         }));
         let mut validated_count = 0;
         for _ in 0..3 {
@@ -193,6 +193,6 @@ fn flooders_get_a_fixed_rate_and_a_payer_that_collects_its_own_quorum_passes_the
         assert!(validated_bytes < 5 * BUNDLE_BYTE_LIMITS.spare_per_second, "{validated_bytes}");
         fixture.receive_bundle(payer, vec![fixture.create_batch(payer, &[])]);
         fixture.count_validated_batches(1_000);
-        assert!(fixture.step.state().get_lock(MemberId(payer)).is_some(), "{payment_count}");
+        assert!(fixture.step.state().get_lock(AccountId(payer)).is_some(), "{payment_count}");
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Certificate, CompactBatch, MemberId};
+use kupari_types::{AccountId, Certificate, CompactBatch};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -47,7 +47,7 @@ enum Progress {
 
 /// A bundle whose notice has arrived.
 pub(crate) struct Announced {
-    pub aggregator: MemberId,
+    pub aggregator: AccountId,
     pub notice_ms: u64,
     /// A certificate that overtook the bundle, with the aggregator's time.
     pub certificate: Option<(Arc<Certificate>, u64)>,
@@ -74,10 +74,10 @@ pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
 
 /// Returns the payer and the index of each predecessor of `batches` that the cut lacks, or `None` if
 /// no valid bundle has these payers.
-fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(MemberId, u64)>> {
-    let (cut, committee) = (step.state().cut(), &step.committee);
-    let is_valid = batches.len() <= committee.member_count()
-        && batches.iter().all(|(_, batch)| committee.contains(batch.payer()));
+fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(AccountId, u64)>> {
+    let (cut, membership) = (step.state().cut(), &step.membership);
+    let is_valid = batches.len() <= membership.registry.account_count()
+        && batches.iter().all(|(_, batch)| membership.registry.contains(batch.payer()));
     let heads = batches.iter().map(|(index, batch)| (batch.payer(), index.saturating_sub(1)));
     is_valid.then(|| heads.filter(|&(payer, index)| index > cut.get_index(payer)).collect())
 }
@@ -113,7 +113,7 @@ impl Announced {
     pub(super) fn new(
         step: &Step,
         pacemaker: &Pacemaker,
-        aggregator: MemberId,
+        aggregator: AccountId,
         is_expected: bool,
         notice: Arc<BundleNotice>,
         collector: Option<ShardCollector>,
@@ -233,7 +233,7 @@ impl Announced {
             return true;
         }
         let cut = step.state().cut();
-        let mut heads = step.committee.members().filter_map(|payer| cut.get_head(payer));
+        let mut heads = step.membership.registry.accounts().filter_map(|payer| cut.get_head(payer));
         let reason = match &self.progress {
             Progress::Compact { batches, .. } => {
                 FetchReason::Heads(list_missing_heads(step, batches).unwrap_or_default())
@@ -283,10 +283,10 @@ mod tests {
 
     #[test]
     fn expansion_waits_for_the_cut_and_is_attempted_once() {
-        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let (network, payer) = (TestNetwork::new(4, 0), AccountId(1));
         let step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
         let batch = CompactBatch::new(&network.create_batch(step.state().cut(), payer, &[]));
         // The head has index 0, and no batch with that index is ever retained.
         for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::shards::ReceivedShard;
 use crate::message::MAX_BUNDLE_BYTES;
@@ -25,7 +25,7 @@ struct EarlyShard {
 #[derive(Default)]
 pub(super) struct EarlyShards {
     /// By sender, oldest first.
-    queues: BTreeMap<MemberId, VecDeque<EarlyShard>>,
+    queues: BTreeMap<AccountId, VecDeque<EarlyShard>>,
 }
 
 impl EarlyShards {
@@ -34,7 +34,7 @@ impl EarlyShards {
         &mut self,
         now_ms: u64,
         member_count: usize,
-        sender: MemberId,
+        sender: AccountId,
         shard: ReceivedShard,
         byte_count: usize,
     ) {

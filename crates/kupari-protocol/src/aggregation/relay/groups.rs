@@ -14,7 +14,7 @@
 
 use std::cmp::Reverse;
 
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 
 use super::plan::Plan;
 use crate::aggregation::topology::DISTANCE_TOLERANCE_MS;
@@ -32,14 +32,14 @@ const MAX_REGION_ATTEMPTS: usize = 3;
 #[derive(Debug)]
 pub(super) struct Group {
     /// By shard index. In a small region, a relay has several shards.
-    pub relays: Vec<MemberId>,
+    pub relays: Vec<AccountId>,
     pub recipients: MemberSet,
     distinct_relay_count: usize,
 }
 
 struct Region {
     /// The possible relays, in order of preference.
-    candidates: Vec<MemberId>,
+    candidates: Vec<AccountId>,
     /// Has the first of `candidates` as its relays.
     first_group: Group,
     covered_count: usize,
@@ -60,8 +60,8 @@ pub(super) fn get_max_shards_per_relay(plan: &Plan) -> usize {
 /// recipient and a relay.
 pub(super) fn form_groups(
     plan: &Plan,
-    recipients: &[MemberId],
-    get_distance_ms: impl Fn(MemberId, MemberId) -> u32,
+    recipients: &[AccountId],
+    get_distance_ms: impl Fn(AccountId, AccountId) -> u32,
 ) -> Vec<Group> {
     let planner = Planner { plan, get_distance_ms };
     let mut groups = planner.split_regions(&planner.find_regions(recipients));
@@ -71,8 +71,8 @@ pub(super) fn form_groups(
     groups
 }
 
-impl<F: Fn(MemberId, MemberId) -> u32> Planner<'_, F> {
-    fn create_group(&self, candidates: &[MemberId]) -> Group {
+impl<F: Fn(AccountId, AccountId) -> u32> Planner<'_, F> {
+    fn create_group(&self, candidates: &[AccountId]) -> Group {
         let shard_count = self.plan.total_count.into();
         Group {
             relays: candidates.iter().copied().cycle().take(shard_count).collect(),
@@ -82,18 +82,18 @@ impl<F: Fn(MemberId, MemberId) -> u32> Planner<'_, F> {
     }
 
     /// Returns the distance within which `member` has enough relays of `group` to decode.
-    fn compute_group_distance_ms(&self, member: MemberId, group: &Group) -> u32 {
+    fn compute_group_distance_ms(&self, member: AccountId, group: &Group) -> u32 {
         let mut distances_ms: Vec<u32> =
             group.relays.iter().map(|&relay| (self.get_distance_ms)(member, relay)).collect();
         *distances_ms.select_nth_unstable(usize::from(self.plan.data_count) - 1).1
     }
 
     /// Two members within the radius of a third are within twice the radius of each other.
-    fn is_covered(&self, member: MemberId, group: &Group, radius_ms: u32) -> bool {
+    fn is_covered(&self, member: AccountId, group: &Group, radius_ms: u32) -> bool {
         self.compute_group_distance_ms(member, group) <= 2 * radius_ms
     }
 
-    fn find_regions(&self, recipients: &[MemberId]) -> Vec<Region> {
+    fn find_regions(&self, recipients: &[AccountId]) -> Vec<Region> {
         let (mut regions, mut uncovered) = (Vec::<Region>::new(), recipients.to_vec());
         for radius_ms in (0..RADIUS_COUNT).map(|exponent| DISTANCE_TOLERANCE_MS << exponent) {
             // Regions with relays to spare come first. Otherwise the members with the worst links
@@ -117,8 +117,8 @@ impl<F: Fn(MemberId, MemberId) -> u32> Planner<'_, F> {
     /// Removes the members of the region around `center` from `uncovered`, if there is one.
     fn extract_region(
         &self,
-        uncovered: &mut Vec<MemberId>,
-        center: MemberId,
+        uncovered: &mut Vec<AccountId>,
+        center: AccountId,
         radius_ms: u32,
     ) -> Option<Region> {
         let mut candidates = uncovered.clone();
@@ -128,7 +128,7 @@ impl<F: Fn(MemberId, MemberId) -> u32> Planner<'_, F> {
                 break;
             }
             let first_group = self.create_group(&candidates);
-            let is_covered = |member: &MemberId| self.is_covered(*member, &first_group, radius_ms);
+            let is_covered = |member: &AccountId| self.is_covered(*member, &first_group, radius_ms);
             candidates.retain(is_covered);
             if first_group.relays.iter().all(is_covered) {
                 let covered_count = uncovered.extract_if(.., |member| is_covered(member)).count();
@@ -153,8 +153,8 @@ impl<F: Fn(MemberId, MemberId) -> u32> Planner<'_, F> {
         sized_groups.into_iter().take(self.plan.max_group_count).map(|(_, group)| group).collect()
     }
 
-    fn assign_recipients(&self, groups: &mut [Group], recipients: &[MemberId]) {
-        let list_distances_ms = |&member: &MemberId| -> Vec<u32> {
+    fn assign_recipients(&self, groups: &mut [Group], recipients: &[AccountId]) {
+        let list_distances_ms = |&member: &AccountId| -> Vec<u32> {
             groups.iter().map(|group| self.compute_group_distance_ms(member, group)).collect()
         };
         let mut ranked: Vec<_> = recipients.iter().map(list_distances_ms).enumerate().collect();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Committee, Digest, Domain, MemberId, MemberSet, Time};
+use kupari_types::{AccountId, Digest, Domain, MemberSet, Membership, Time};
 
 use super::groups::{Group, UNREACHABLE_MS, form_groups};
 use super::plan::Plan;
@@ -20,7 +20,7 @@ const COMPLAINT_LIFETIME_MS: u64 = 20_000;
 struct CachedGroups {
     groups: Arc<[Group]>,
     plan: Plan,
-    recipients: Vec<MemberId>,
+    recipients: Vec<AccountId>,
     until_ms: u64,
 }
 
@@ -34,10 +34,11 @@ pub(super) struct Routes {
 }
 
 /// Returns the members in their order of preference as relays at `unix_ms`.
-pub fn rank_relays(committee: &Committee, unix_ms: u64) -> Vec<MemberId> {
-    let (mut order, period) = (Vec::from_iter(committee.members()), unix_ms / RELAY_PERIOD_MS);
+pub fn rank_relays(membership: &Membership, unix_ms: u64) -> Vec<AccountId> {
+    let (mut order, period) =
+        (Vec::from_iter(membership.registry.accounts()), unix_ms / RELAY_PERIOD_MS);
     order.sort_by_cached_key(|member| {
-        Digest::compute(Domain::RelayRanking, &(committee.network_id(), period, member))
+        Digest::compute(Domain::RelayRanking, &(membership.config.network_id(), period, member))
     });
     order
 }
@@ -47,12 +48,12 @@ impl Routes {
     pub fn get_groups(
         &mut self,
         now: Time,
-        committee: &Committee,
+        membership: &Membership,
         topology: &Topology,
         plan: Plan,
-        reachable_peers: Vec<MemberId>,
+        reachable_peers: Vec<AccountId>,
     ) -> Arc<[Group]> {
-        let omitted = list_omitted_peers(committee, topology, &reachable_peers);
+        let omitted = list_omitted_peers(membership, topology, &reachable_peers);
         let mut recipients = reachable_peers;
         recipients.retain(|&peer| !omitted.contains(peer));
         if let Some(cached) = &self.cached
@@ -64,10 +65,10 @@ impl Routes {
         if now.monotonic_ms >= self.complaints_until_ms {
             self.failed_relays.clear();
         }
-        let mut ranked = rank_relays(committee, now.unix_ms);
+        let mut ranked = rank_relays(membership, now.unix_ms);
         ranked.retain(|member| recipients.contains(member));
         ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
-        let get_distance_ms = |member: MemberId, relay: MemberId| {
+        let get_distance_ms = |member: AccountId, relay: AccountId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
@@ -82,7 +83,7 @@ impl Routes {
 
     /// Gives `member` its nearest relays again. After congestion, relays from further away would keep
     /// the long link full.
-    pub fn withdraw_complaints(&mut self, member: MemberId) {
+    pub fn withdraw_complaints(&mut self, member: AccountId) {
         if let Some(relays) =
             self.failed_relays.get_mut(member.index()).filter(|relays| !relays.is_empty())
         {
@@ -96,7 +97,7 @@ impl Routes {
         &mut self,
         now_ms: u64,
         groups: &[Group],
-        member: MemberId,
+        member: AccountId,
         missing_mask: u64,
     ) {
         let Some(group) = groups.iter().find(|group| group.recipients.contains(member)) else {
@@ -120,11 +121,11 @@ impl Routes {
 /// `aggregator`.
 pub(super) fn count_remote_recipients(
     topology: &Topology,
-    aggregator: MemberId,
+    aggregator: AccountId,
     groups: &[Group],
 ) -> usize {
     let count_in_group = |group: &Group| {
-        let is_remote = |&member: &MemberId| {
+        let is_remote = |&member: &AccountId| {
             let relay_ms = topology.get_distance_ms(member, group.relays[0]);
             topology.get_distance_ms(member, aggregator) > 2 * relay_ms + DISTANCE_TOLERANCE_MS
         };
@@ -135,12 +136,13 @@ pub(super) fn count_remote_recipients(
 
 /// Returns the overloaded ones of `reachable_peers`, or none if a quorum needs any of them.
 pub(super) fn list_omitted_peers(
-    committee: &Committee,
+    membership: &Membership,
     topology: &Topology,
-    reachable_peers: &[MemberId],
+    reachable_peers: &[AccountId],
 ) -> MemberSet {
-    let is_overloaded = |peer: &MemberId| topology.get_quality(*peer) == LinkQuality::Overloaded;
+    let is_overloaded = |peer: &AccountId| topology.get_quality(*peer) == LinkQuality::Overloaded;
     let overloaded: MemberSet = reachable_peers.iter().copied().filter(is_overloaded).collect();
-    let has_quorum = 1 + reachable_peers.len() - overloaded.len() >= committee.quorum_size();
+    let has_quorum =
+        1 + reachable_peers.len() - overloaded.len() >= membership.committee.quorum_size();
     if has_quorum { overloaded } else { MemberSet::default() }
 }

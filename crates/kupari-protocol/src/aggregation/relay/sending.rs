@@ -25,14 +25,14 @@ impl Relay {
         topology: &Topology,
         bundle: Arc<Bundle>,
     ) {
-        let omitted = list_omitted_peers(&step.committee, topology, &step.list_reachable_peers());
+        let omitted = list_omitted_peers(&step.membership, topology, &step.list_reachable_peers());
         if omitted.is_empty() {
             return step.broadcast(AggregationMessage::Bundle(bundle));
         }
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
         let layout = create_empty_layout(bundle.estimate_size());
         let notice = Arc::new(BundleNotice { root, digest, layout });
-        for member in step.committee.clone().members() {
+        for member in step.membership.clone().registry.accounts() {
             let message = match omitted.contains(member) {
                 true => {
                     PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), None))
@@ -55,15 +55,15 @@ impl Relay {
         // Flooders can use up the relays' work limit for unexpected aggregators.
         let remote_weight =
             if ranking.is_expected(step, step.member) { REMOTE_COPY_WEIGHT } else { 1 };
-        let peer_count = step.committee.member_count() - 1;
+        let peer_count = step.membership.registry.account_count() - 1;
         let max_copy_count = step.tuning.max_direct_bytes / bundle.estimate_size().max(1);
         if remote_weight * peer_count <= max_copy_count {
             return None;
         }
         let payload = encode_payload(bundle);
-        let plan = Plan::new(step.committee.member_count(), payload.len());
+        let plan = Plan::new(step.membership.registry.account_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
-        let groups = self.routes.get_groups(step.now, &step.committee, topology, plan, peers);
+        let groups = self.routes.get_groups(step.now, &step.membership, topology, plan, peers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);
         if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
             return None;
@@ -71,7 +71,8 @@ impl Relay {
         let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
         let notice = Arc::new(BundleNotice { root, digest, layout });
-        let mut tasks: Vec<_> = step.committee.members().map(|member| (member, None)).collect();
+        let mut tasks: Vec<_> =
+            step.membership.registry.accounts().map(|member| (member, None)).collect();
         for Group { relays, recipients, .. } in groups.iter() {
             for (relay, shard) in relays.iter().zip(&shards) {
                 let create_task =

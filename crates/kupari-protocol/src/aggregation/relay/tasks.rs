@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Committee, MemberId, RateLimit};
+use kupari_types::{AccountId, Membership, RateLimit};
 
 use super::groups::get_max_shards_per_relay;
 use super::plan::Plan;
@@ -24,14 +24,14 @@ const BURST_BYTES: u64 = 1 << 20;
 
 /// Returns the shards of `task`, if they are distinct and `layout` is the planned one and proves them.
 pub(super) fn verify_task(
-    committee: &Committee,
+    membership: &Membership,
     layout: &ShardLayout,
     task: &RelayTask,
 ) -> Result<Vec<ReceivedShard>, InvalidData> {
-    let plan = Plan::new(committee.member_count(), layout.payload_bytes as usize);
+    let plan = Plan::new(membership.registry.account_count(), layout.payload_bytes as usize);
     let shards = Vec::from_iter(task.shards.iter().cloned().map(ReceivedShard::from));
     let is_valid = (layout.data_count, layout.total_count) == (plan.data_count, plan.total_count)
-        && task.recipients.iter().all(|member| committee.contains(member))
+        && task.recipients.iter().all(|member| membership.registry.contains(member))
         && shards.len() <= get_max_shards_per_relay(&plan)
         && task.shards.is_sorted_by(|left, right| left.proof.leaf_index < right.proof.leaf_index)
         && shards.iter().all(|shard| shard.matches_layout(layout));
@@ -42,7 +42,7 @@ pub(super) fn verify_task(
 #[derive(Default)]
 pub(super) struct ForwardingLimits {
     /// By expected aggregator. The others share one.
-    limits: BTreeMap<Option<MemberId>, RateLimit>,
+    limits: BTreeMap<Option<AccountId>, RateLimit>,
 }
 
 impl ForwardingLimits {
@@ -50,7 +50,7 @@ impl ForwardingLimits {
     pub fn admit_task(
         &mut self,
         now_ms: u64,
-        expected_aggregator: Option<MemberId>,
+        expected_aggregator: Option<AccountId>,
         is_selected: bool,
         task: &RelayTask,
     ) -> bool {
@@ -89,14 +89,18 @@ mod tests {
     ) -> Option<usize> {
         let network = TestNetwork::new(4, 0);
         let (mut step, mut relay) = (Step::from_test_network(&network), Relay::default());
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
-        network.committee.members().for_each(|member| step.peers.set_connected(member, true));
-        let (ranking, digest) = (Ranking::new(&network.committee), Digest::default());
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
+        network
+            .membership
+            .registry
+            .accounts()
+            .for_each(|member| step.peers.set_connected(member, true));
+        let (ranking, digest) = (Ranking::new(&network.membership), Digest::default());
         let is_valid = (0..notice_count).all(|_| {
             let notice = BundleNotice { root: digest, digest, layout: layout.clone() }.into();
-            let recipients = [MemberId(1)].into_iter().collect();
+            let recipients = [AccountId(1)].into_iter().collect();
             let task = Some(RelayTask { shards: shards.to_vec(), recipients }.into());
-            relay.handle_notice(&mut step, pacemaker, &ranking, MemberId(3), notice, task).is_ok()
+            relay.handle_notice(&mut step, pacemaker, &ranking, AccountId(3), notice, task).is_ok()
         });
         assert!(is_valid || step.effects.is_empty());
         is_valid.then_some(step.effects.len())

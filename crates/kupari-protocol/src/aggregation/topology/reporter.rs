@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{MemberId, MemberSet, RateLimit};
+use kupari_types::{AccountId, MemberSet, RateLimit};
 
 use super::{DISTANCE_TOLERANCE_MS, StoredReport, Topology, compute_typical_distance_ms};
 use crate::message::{Distance, LinkQuality, LinkReport};
@@ -47,7 +47,7 @@ pub(crate) struct LocalConditions {
 }
 
 pub(crate) struct LinkReporter {
-    member: MemberId,
+    member: AccountId,
     test: Option<BandwidthTest>,
     /// The results of the last two tests, the latest first. One slow test proves nothing.
     delays_ms: [u32; 2],
@@ -76,7 +76,7 @@ fn have_distances_changed(published: &[Distance], measured: &[Distance]) -> bool
 }
 
 impl LinkReporter {
-    pub fn new(member: MemberId) -> Self {
+    pub fn new(member: AccountId) -> Self {
         Self {
             member,
             test: None,
@@ -89,7 +89,7 @@ impl LinkReporter {
         }
     }
 
-    pub fn handle_ack(&mut self, now_ms: u64, topology: &Topology, peer: MemberId, nonce: u64) {
+    pub fn handle_ack(&mut self, now_ms: u64, topology: &Topology, peer: AccountId, nonce: u64) {
         if let Some(test) = self.test.as_mut().filter(|test| test.nonce == nonce)
             && test.acknowledgers.insert(peer)
         {
@@ -209,7 +209,7 @@ mod tests {
     impl Fixture {
         fn new() -> Self {
             let (reporter, topology) =
-                (LinkReporter::new(MemberId(0)), Topology::new(MEMBER_COUNT.into()));
+                (LinkReporter::new(AccountId(0)), Topology::new(MEMBER_COUNT.into()));
             let mut fixture = Self { reporter, topology, now_ms: 0, report_count: 0 };
             fixture.store_peer_reports(MEMBER_COUNT - 1, 80, 5);
             fixture
@@ -218,7 +218,7 @@ mod tests {
         fn store_peer_reports(&mut self, count: u16, distance_ms: u32, broadcast_delay_ms: u16) {
             let distances = vec![Distance::from_ms(distance_ms); MEMBER_COUNT.into()];
             let report = LinkReport { distances, broadcast_delay_ms, quality: LinkQuality::Good };
-            for peer in (1..=count).map(MemberId) {
+            for peer in (1..=count).map(AccountId::from) {
                 self.topology.store_report(peer, Arc::new(report.clone())).unwrap();
             }
         }
@@ -234,7 +234,7 @@ mod tests {
             let conditions = LocalConditions { connected_peer_count, ..Default::default() };
             for _ in 0..second_count {
                 self.now_ms += 1_000;
-                let (peers, nonce) = ((1..MEMBER_COUNT).map(MemberId), self.now_ms);
+                let (peers, nonce) = ((1..MEMBER_COUNT).map(AccountId::from), self.now_ms);
                 peers.clone().for_each(|peer| self.topology.set_round_trip(peer, distance_ms));
                 let report =
                     self.reporter.poll_report(self.now_ms, &mut self.topology, conditions, nonce);
@@ -243,7 +243,7 @@ mod tests {
                 peers
                     .for_each(|peer| self.reporter.handle_ack(ack_ms, &self.topology, peer, nonce));
             }
-            self.topology.get_quality(MemberId(0))
+            self.topology.get_quality(AccountId(0))
         }
     }
 

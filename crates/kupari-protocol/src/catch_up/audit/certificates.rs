@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_types::ledger::FraudProof;
-use kupari_types::{Head, MemberId};
+use kupari_types::{AccountId, Head};
 use rand::seq::IndexedRandom;
 
 use super::comparison::compare_header;
@@ -28,7 +28,7 @@ const BROADCAST_INTERVAL_COUNT: u64 = 5;
 pub(crate) struct HeadGossip {
     payer_index: usize,
     /// A payer whose head is broadcast next.
-    diverged_payer: Option<MemberId>,
+    diverged_payer: Option<AccountId>,
     next_send_ms: u64,
     next_broadcast_ms: u64,
 }
@@ -43,8 +43,8 @@ impl HeadGossip {
             return;
         }
         self.next_send_ms = step.schedule(step.tuning.gossip_ms);
-        self.payer_index = (self.payer_index + 1) % step.committee.member_count();
-        if let Some(head) = step.state().cut().get_head(MemberId(self.payer_index as u16)).cloned()
+        self.payer_index = (self.payer_index + 1) % step.membership.registry.account_count();
+        if let Some(head) = step.state().cut().get_head(AccountId(self.payer_index as u32)).cloned()
             && let Some(&peer) = step.list_reachable_peers().choose(&mut step.rng)
         {
             step.send(peer, CatchUpMessage::AuditHead(head));
@@ -61,9 +61,9 @@ impl HeadGossip {
 }
 
 /// Returns a payer whose head in the ledger's accepted cut cannot be on the chain of the member's own.
-fn find_ledger_mismatch(step: &Step) -> Option<MemberId> {
+fn find_ledger_mismatch(step: &Step) -> Option<AccountId> {
     let (cut, view) = (step.state().cut(), step.state().ledger());
-    step.committee.members().find(|&payer| {
+    step.membership.registry.accounts().find(|&payer| {
         let account = view.get_account(payer);
         account.accepted_index == cut.get_index(payer)
             && account.accepted_outflow != cut.get_outflow(payer)
@@ -75,7 +75,7 @@ pub(crate) fn compare_head(
     step: &mut Step,
     chain: &mut Chain,
     committed: &mut Committed<'_>,
-    peer: MemberId,
+    peer: AccountId,
     head: Arc<Head>,
 ) -> io::Result<Result<(), InvalidData>> {
     if head.is_from_ledger() {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::{Head, Header, MemberId, SignedHeader};
+use kupari_types::{AccountId, Head, Header, SignedHeader};
 
 use crate::chain::Chain;
 use crate::history::evicted::find_evicted_conflict;
@@ -41,7 +41,7 @@ pub(crate) fn compare_headers(
     step: &mut Step,
     chain: &mut Chain,
     committed: &mut Committed<'_>,
-    peer: MemberId,
+    peer: AccountId,
     headers: &[SignedHeader],
 ) -> io::Result<()> {
     for signed in headers {

@@ -12,8 +12,8 @@ use crate::message::{CatchUpMessage, PeerMessage};
 use crate::state::Committed;
 use crate::state::Record;
 
-const PAYER: MemberId = MemberId(3);
-const PEER: MemberId = MemberId(1);
+const PAYER: AccountId = AccountId(3);
+const PEER: AccountId = AccountId(1);
 
 /// A member that is connected to everybody, and has applied the opening skip of [`PAYER`].
 struct Fixture {
@@ -31,10 +31,14 @@ impl Fixture {
     fn new() -> Self {
         let network = TestNetwork::new(4, 1_000);
         let mut step = Step::from_test_network(&network);
-        network.committee.members().for_each(|peer| step.peers.set_connected(peer, true));
-        let (auditor, payer_cut) = (Auditor::default(), Cut::new(&network.committee));
+        network
+            .membership
+            .registry
+            .accounts()
+            .for_each(|peer| step.peers.set_connected(peer, true));
+        let (auditor, payer_cut) = (Auditor::default(), Cut::new(&network.membership));
         let chain = Chain::from_test_step(&step);
-        let pacemaker = Pacemaker::new(&step.tuning, step.committee.member_count());
+        let pacemaker = Pacemaker::new(&step.tuning, step.membership.registry.account_count());
         let mut fixture = Self {
             network,
             step,
@@ -64,7 +68,7 @@ impl Fixture {
     fn merge_seal(&mut self) {
         let (network, tip) = (&self.network, self.payer_cut.get_tip(PAYER));
         let header = tip.create_seal_header(1, 0);
-        let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+        let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
         let entry = CutEntry { head, totals: tip.totals().clone().into() };
         _ = apply_certified(&mut self.step, &mut self.chain, vec![entry], Vec::new()).unwrap();
     }
@@ -102,7 +106,7 @@ impl Fixture {
         compare_headers(step, chain, &mut committed, PEER, headers).unwrap();
         let proof = step.state().iter_evidence().next().cloned();
         let proof =
-            proof.inspect(|proof| proof.verify(&step.committee, &mut chain.verifier).unwrap());
+            proof.inspect(|proof| proof.verify(&step.membership, &mut chain.verifier).unwrap());
         matches!(proof, Some(FraudProof::DoubleSpend(_)))
     }
 }
@@ -147,7 +151,7 @@ fn released_lock_is_kept_until_an_absent_peer_has_been_shown_it_twice() {
 #[test]
 fn payer_cannot_evict_a_released_lock_during_a_partition() {
     let mut fixture = Fixture::new();
-    [PEER, MemberId(2)].into_iter().for_each(|peer| fixture.step.peers.set_connected(peer, false));
+    [PEER, AccountId(2)].into_iter().for_each(|peer| fixture.step.peers.set_connected(peer, false));
     let lock = fixture.lock_payment(1).unwrap();
     for _ in 0..300 {
         fixture.merge_skip();

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::{Batch, MemberId};
+use kupari_types::{AccountId, Batch};
 
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES};
@@ -15,7 +15,7 @@ const MAX_COUNT: usize = 64;
 const MAX_BYTES: usize = 2 * MAX_BUNDLE_BYTES;
 
 pub(crate) struct EarlyBundle {
-    pub aggregator: MemberId,
+    pub aggregator: AccountId,
     pub bundle: Arc<Bundle>,
     /// Verified.
     pub certificate: VerifiedCertificate,

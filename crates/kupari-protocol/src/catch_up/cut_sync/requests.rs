@@ -19,7 +19,7 @@ mod overload;
 
 use std::collections::BTreeSet;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -49,7 +49,7 @@ enum RequestKind {
 }
 
 struct Outstanding {
-    peer: MemberId,
+    peer: AccountId,
     kind: RequestKind,
     sent_ms: u64,
     /// The part of the answer's time that distance explains.
@@ -64,7 +64,7 @@ pub(crate) struct RequestScheduler {
     outstanding: Vec<Outstanding>,
     /// The peers that have not answered their latest unlimited request quickly. They are asked less,
     /// so Byzantine ones cannot keep making the member's link seem slow.
-    slow_peers: BTreeSet<MemberId>,
+    slow_peers: BTreeSet<AccountId>,
     /// Since the latest request.
     has_applied_bundle: bool,
     regular: Backoff,
@@ -94,7 +94,7 @@ impl RequestScheduler {
     }
 
     /// Notes that the connection to `peer` has closed or been replaced, which loses its answer.
-    pub fn handle_link_change(&mut self, now_ms: u64, peer: MemberId) {
+    pub fn handle_link_change(&mut self, now_ms: u64, peer: AccountId) {
         if let Some(request) = self.take_outstanding(peer)
             && let Some(backoff) = self.get_backoff(request.kind)
         {
@@ -104,7 +104,7 @@ impl RequestScheduler {
 
     /// Returns whether an update from `peer` was asked for. `equivalent_ms` is the time in which the
     /// present load sends a member as many bytes of shards.
-    pub fn handle_answer(&mut self, now_ms: u64, peer: MemberId, equivalent_ms: u64) -> bool {
+    pub fn handle_answer(&mut self, now_ms: u64, peer: AccountId, equivalent_ms: u64) -> bool {
         let Some(request) = self.take_outstanding(peer) else { return false };
         if let Some(backoff) = self.get_backoff(request.kind) {
             backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
@@ -134,7 +134,7 @@ impl RequestScheduler {
         }
     }
 
-    fn take_outstanding(&mut self, peer: MemberId) -> Option<Outstanding> {
+    fn take_outstanding(&mut self, peer: AccountId) -> Option<Outstanding> {
         self.outstanding.extract_if(.., |request| request.peer == peer).next()
     }
 
@@ -159,7 +159,7 @@ impl RequestScheduler {
         claims: &mut FetchQueue,
         sources: &RepairSources<'_>,
         rng: &mut impl Rng,
-    ) -> Option<(MemberId, CutScope)> {
+    ) -> Option<(AccountId, CutScope)> {
         let (peer, kind) = match self.pop_claimant(now_ms, claims) {
             Some(claimant) => (claimant, RequestKind::Small),
             None if self.get_unlimited_request_ms(claims) > now_ms => return None,
@@ -200,7 +200,7 @@ impl RequestScheduler {
     }
 
     /// Removes the first claim if it is due, and returns its peer unless a request would be wasted.
-    fn pop_claimant(&mut self, now_ms: u64, claims: &mut FetchQueue) -> Option<MemberId> {
+    fn pop_claimant(&mut self, now_ms: u64, claims: &mut FetchQueue) -> Option<AccountId> {
         self.claimant_request_ms.take_if(|due_ms| *due_ms <= now_ms)?;
         let claimant = claims.pop_front()?;
         let is_asked = self.outstanding.iter().any(|request| {
@@ -217,7 +217,7 @@ impl RequestScheduler {
         claims: &FetchQueue,
         sources: &RepairSources<'_>,
         rng: &mut impl Rng,
-    ) -> Option<(MemberId, RequestKind)> {
+    ) -> Option<(AccountId, RequestKind)> {
         let is_first = self.regular.is_idle(now_ms);
         if is_first || sources.all.is_empty() {
             (self.regular, self.far, self.urgent_attempt_count) = Default::default();
@@ -248,7 +248,7 @@ impl RequestScheduler {
         if is_first && claims.is_urgent() && candidates.len() > 1 {
             candidates.retain(|&peer| Some(peer) != claims.front());
         }
-        let is_responsive = |peer: &MemberId| !self.slow_peers.contains(peer);
+        let is_responsive = |peer: &AccountId| !self.slow_peers.contains(peer);
         // Otherwise the few peers that were not asked during an outage would get every request.
         if candidates.iter().any(is_responsive) && !rng.random_ratio(1, 4) {
             candidates.retain(is_responsive);

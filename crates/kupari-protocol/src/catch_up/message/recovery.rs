@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Batch, MemberId};
+use kupari_types::{AccountId, Batch};
 
 use crate::message::FailureLog;
 
@@ -13,7 +13,7 @@ pub struct LockReport {
     /// The nonce of the query.
     pub nonce: u64,
     /// The sender's heads that are ahead of the query's.
-    pub later_heads: Vec<(MemberId, u64)>,
+    pub later_heads: Vec<(AccountId, u64)>,
     /// The sender's first lock on the recovering member, above that member's own head.
     pub lock: Option<Arc<Batch>>,
     /// The sender's copy of the recovering member's failed ids, if that member may lack some.

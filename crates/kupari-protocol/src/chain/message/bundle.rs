@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode_member_list;
-use kupari_types::{Batch, Digest, Domain, MemberId, MerkleTree, SignedHeader};
+use kupari_types::{AccountId, Batch, Digest, Domain, MerkleTree, SignedHeader};
 
 /// Batches of different payers that are endorsed together.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,7 +31,7 @@ impl Bundle {
     }
 
     /// Returns the batch of `payer`.
-    pub fn find_batch(&self, payer: MemberId) -> Option<&Arc<Batch>> {
+    pub fn find_batch(&self, payer: AccountId) -> Option<&Arc<Batch>> {
         let index = self.batches.binary_search_by_key(&payer, |batch| batch.header().payer).ok()?;
         Some(&self.batches[index])
     }
@@ -41,7 +41,7 @@ impl Bundle {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Objection {
     /// The payer of the batch.
-    pub payer: MemberId,
+    pub payer: AccountId,
     /// Another header that the payer signed at that index. Without one, the endorser's head is
     /// past the batch or the payer's account is closing.
     pub conflict: Option<SignedHeader>,

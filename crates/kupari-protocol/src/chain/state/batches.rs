@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, Cut, Head, HeaderBody, MemberId, MerkleTree};
+use kupari_types::{AccountId, Batch, Certificate, Cut, Head, HeaderBody, MerkleTree};
 
 use super::{ChainEvent, ChainObserver};
 use crate::safety::Abstention;
@@ -12,7 +12,7 @@ impl MemberState {
     pub(crate) fn certify_locks(
         &mut self,
         certificate: &Arc<Certificate>,
-        payers: &[MemberId],
+        payers: &[AccountId],
         heads: &[Arc<Head>],
         observer: &mut ChainObserver<'_>,
     ) {

@@ -6,7 +6,7 @@ use crate::api::MissingRange;
 use crate::history::totals::{FeedTotals, Summand};
 use crate::message::Direction;
 use crate::state::MemberState;
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 /// The part of one pair's certified total, in one direction, that the history accounts for.
 ///
@@ -76,14 +76,14 @@ pub struct ReceiptGap {
 
 impl MemberState {
     /// Returns the payer and the payee of the payments with `counterparty` in `direction`.
-    pub(crate) fn get_pair(&self, direction: Direction, counterparty: MemberId) -> [MemberId; 2] {
+    pub(crate) fn get_pair(&self, direction: Direction, counterparty: AccountId) -> [AccountId; 2] {
         match direction {
             Direction::Incoming => [counterparty, self.member],
             Direction::Outgoing => [self.member, counterparty],
         }
     }
 
-    pub(crate) fn get_coverage(&self, direction: Direction, counterparty: MemberId) -> &Coverage {
+    pub(crate) fn get_coverage(&self, direction: Direction, counterparty: AccountId) -> &Coverage {
         match direction {
             Direction::Incoming => &self.chain.incoming[counterparty.index()],
             Direction::Outgoing => &self.chain.outgoing[counterparty.index()],
@@ -96,12 +96,16 @@ impl MemberState {
             Direction::Incoming => self.chain.incoming.len(),
             Direction::Outgoing => self.chain.outgoing.len(),
         };
-        let counterparties = (0..).map(MemberId).take(count);
+        let counterparties = (0..).map(AccountId).take(count);
         counterparties.map(|other| i128::from(self.get_uncovered_amount(direction, other))).sum()
     }
 
     /// Returns the sum of the saved payments with `counterparty` that are not in the history.
-    pub(crate) fn get_uncovered_amount(&self, direction: Direction, counterparty: MemberId) -> u64 {
+    pub(crate) fn get_uncovered_amount(
+        &self,
+        direction: Direction,
+        counterparty: AccountId,
+    ) -> u64 {
         let [payer, payee] = self.get_pair(direction, counterparty);
         let certified_total = self.chain.cut.get_totals(payer).get(payee);
         certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
@@ -114,7 +118,7 @@ impl MemberState {
             (Direction::Incoming, &self.chain.incoming),
             (Direction::Outgoing, &self.chain.outgoing),
         ] {
-            for (counterparty, coverage) in (0..).map(MemberId).zip(coverages) {
+            for (counterparty, coverage) in (0..).map(AccountId).zip(coverages) {
                 totals.add_summand(Summand { direction, counterparty, amount: coverage.total });
             }
         }

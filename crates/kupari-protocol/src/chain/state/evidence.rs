@@ -6,7 +6,7 @@
 use std::mem::discriminant;
 
 use kupari_types::ledger::FraudProof;
-use kupari_types::{Batch, Head, MemberId};
+use kupari_types::{AccountId, Batch, Head};
 
 use crate::state::MemberState;
 
@@ -24,7 +24,7 @@ impl MemberState {
     }
 
     /// Returns whether the member holds a proof against `payer`.
-    pub(crate) fn has_evidence_against(&self, payer: MemberId) -> bool {
+    pub(crate) fn has_evidence_against(&self, payer: AccountId) -> bool {
         self.chain.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
     }
 
@@ -56,7 +56,7 @@ fn rank_proof(proof: &FraudProof) -> (bool, bool) {
     (offenders.iter().any(|member| member != payer), offenders.contains(payer))
 }
 
-fn get_offending_payer(proof: &FraudProof) -> MemberId {
+fn get_offending_payer(proof: &FraudProof) -> AccountId {
     match proof {
         FraudProof::DoubleSpend(headers) => headers[0].header.payer,
         FraudProof::ShrunkTotals(entries) => entries[0].payer(),

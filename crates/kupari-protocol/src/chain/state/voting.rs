@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, ChainTip, Committee, CutEntry, MemberId, SignedHeader};
+use kupari_types::{AccountId, Batch, ChainTip, CutEntry, Membership, SignedHeader};
 
 use crate::safety::{Abstention, LockedChain, ReleasedHeaders, Voter};
 use crate::state::{MemberState, Recovery};
@@ -12,12 +12,12 @@ use crate::state::{MemberState, Recovery};
 impl MemberState {
     pub(crate) fn get_voter<'a>(
         &'a self,
-        committee: &'a Committee,
+        membership: &'a Membership,
         view_age_ms: u64,
         has_quorum_connected: bool,
     ) -> Voter<'a> {
         Voter {
-            committee,
+            membership,
             cut: &self.chain.cut,
             locks: &self.chain.locks,
             view: &self.chain.ledger,
@@ -31,16 +31,16 @@ impl MemberState {
     }
 
     /// Returns the batch after the head of `payer`, if the member may have endorsed one.
-    pub fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
+    pub fn get_lock(&self, payer: AccountId) -> Option<&Arc<Batch>> {
         self.chain.locks[payer.index()].batches.first()
     }
 
-    pub(crate) fn get_locked_chain(&self, payer: MemberId) -> &LockedChain {
+    pub(crate) fn get_locked_chain(&self, payer: AccountId) -> &LockedChain {
         &self.chain.locks[payer.index()]
     }
 
     /// Returns the highest header of `payer` among the locks and the head, unless that is a seal.
-    pub(crate) fn find_latest_header(&self, payer: MemberId) -> Option<SignedHeader> {
+    pub(crate) fn find_latest_header(&self, payer: AccountId) -> Option<SignedHeader> {
         match self.chain.locks[payer.index()].batches.last() {
             Some(lock) => Some(lock.signed().clone()),
             None => self
@@ -52,12 +52,12 @@ impl MemberState {
         }
     }
 
-    pub(crate) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {
+    pub(crate) fn get_locked_tip(&self, payer: AccountId) -> ChainTip<'_> {
         let locks = self.chain.locks[payer.index()].batches.iter();
         self.chain.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
     }
 
-    pub(crate) fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry> {
+    pub(crate) fn accepted_heads(&self) -> &BTreeMap<AccountId, CutEntry> {
         &self.chain.accepted_heads
     }
 
@@ -74,8 +74,8 @@ impl MemberState {
     }
 
     /// Iterates over the payers with an active account on which the member abstains.
-    pub fn iter_abstained_payers(&self) -> impl Iterator<Item = MemberId> {
-        (0..).map(MemberId).take(self.chain.locks.len()).filter(|&payer| {
+    pub fn iter_abstained_payers(&self) -> impl Iterator<Item = AccountId> {
+        (0..).map(AccountId).take(self.chain.locks.len()).filter(|&payer| {
             self.chain
                 .abstention
                 .is_some_and(|abstention| abstention.covers(&self.chain.cut, payer))
@@ -85,7 +85,7 @@ impl MemberState {
 
     /// Notes that the member may have forgotten what it endorsed at the indexes that are certified.
     pub(crate) fn raise_floors(&mut self) {
-        for (payer, chain) in (0..).map(MemberId).zip(&mut self.chain.locks) {
+        for (payer, chain) in (0..).map(AccountId).zip(&mut self.chain.locks) {
             chain.floor = chain.floor.max(self.chain.cut.get_index(payer));
         }
     }

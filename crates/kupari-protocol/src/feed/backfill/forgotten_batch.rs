@@ -6,7 +6,7 @@
 
 use std::io;
 
-use kupari_types::{Head, HeaderBody, MemberId, Receipt};
+use kupari_types::{AccountId, Head, HeaderBody, Receipt};
 
 use crate::history::forgotten::{find_forgotten_head, find_uncertified_receipt};
 use crate::history::{HistoryBody, HistoryRecord};
@@ -29,7 +29,7 @@ pub(super) fn keep_forgotten_head(step: &mut Step) {
 /// Returns the first forgotten head that the `query` of `payee` may be about.
 pub(crate) fn find_queried_head(
     committed: &mut Committed<'_>,
-    payee: MemberId,
+    payee: AccountId,
     query: ReceiptQuery,
 ) -> io::Result<Option<Head>> {
     let has_lost_receipts = committed.state.get_uncovered_amount(Outgoing, payee) > 0

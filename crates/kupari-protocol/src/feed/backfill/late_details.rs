@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::feed::record::FeedRecord;
 use crate::history::query::has_remittances;
@@ -20,7 +20,7 @@ use crate::step::Step;
 pub(super) fn deliver_late_details(
     step: &mut Step,
     committed: &mut Committed<'_>,
-    payer: MemberId,
+    payer: AccountId,
     page: ReceiptPage,
 ) -> io::Result<Option<u64>> {
     if step.state().import_count() != committed.state.import_count() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::api::{Failure, MissingRange};
 use crate::feed::record::FeedRecord;
@@ -37,7 +37,7 @@ pub(super) fn recover_payments(step: &mut Step, receipt: Receipt) {
 pub(super) fn finish_outgoing(
     step: &mut Step,
     batch_builder: &mut BatchBuilder,
-    payee: MemberId,
+    payee: AccountId,
     sequences: Range<u64>,
 ) {
     let amount = step.state().get_uncovered_amount(Outgoing, payee);
@@ -61,7 +61,7 @@ pub(super) fn finish_outgoing(
 pub(crate) fn refuse_possible_duplicates(
     step: &mut Step,
     batch_builder: &mut BatchBuilder,
-    payee: MemberId,
+    payee: AccountId,
 ) {
     let state = step.state();
     let end_index = state.get_reconciliation_index(payee).unwrap_or(QueueIndex::MAX);

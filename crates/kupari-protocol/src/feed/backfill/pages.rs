@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::history::query::read_receipts;
@@ -16,7 +16,7 @@ use crate::step::invalid::InvalidData;
 pub(super) fn trim_page(
     step: &mut Step,
     fetch_queue: &mut FetchQueue,
-    peer: MemberId,
+    peer: AccountId,
     page: &mut ReceiptPage,
 ) -> Result<(), InvalidData> {
     let [payer, payee] = step.state().get_pair(page.query.direction, peer);
@@ -38,7 +38,7 @@ pub(super) fn trim_page(
 /// Answers `peer` from the committed history.
 pub(crate) fn create_receipt_page(
     committed: &mut Committed<'_>,
-    peer: MemberId,
+    peer: AccountId,
     query: ReceiptQuery,
 ) -> io::Result<ReceiptPage> {
     let direction = match query.direction {

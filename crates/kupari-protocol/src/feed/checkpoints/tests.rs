@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
 
 use super::*;
@@ -70,7 +70,7 @@ struct Fixture {
     expected_totals: Vec<(HistoryPosition, u64)>,
 }
 
-fn create_range(counterparty: MemberId, amount: u64) -> MissingRange {
+fn create_range(counterparty: AccountId, amount: u64) -> MissingRange {
     MissingRange { counterparty, first_sequence: 1, last_sequence: 1, amount }
 }
 
@@ -79,7 +79,7 @@ impl Fixture {
     fn from_released_history() -> Self {
         let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
         step.tuning.feed_checkpoint_bytes = INTERVAL_BYTES;
-        step.record(FeedRecord::ReportMissing(Outgoing, create_range(MemberId(1), 500)));
+        step.record(FeedRecord::ReportMissing(Outgoing, create_range(AccountId(1), 500)));
         let (history, checkpointer, expected_totals) = Default::default();
         let mut fixture = Self { step, history, checkpointer, expected_totals };
         (1..=RANGE_COUNT).for_each(|amount| fixture.add_range(amount));
@@ -91,7 +91,7 @@ impl Fixture {
     }
 
     fn add_range(&mut self, amount: u64) {
-        let range = create_range(MemberId(1 + (amount % 3) as u16), amount);
+        let range = create_range(AccountId(1 + (amount % 3) as u32), amount);
         let (direction, body) = match amount % 2 {
             0 => (Incoming, HistoryBody::Missing(range)),
             _ => (Outgoing, HistoryBody::Unrecovered(range)),

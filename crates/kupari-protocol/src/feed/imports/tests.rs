@@ -11,7 +11,7 @@ use crate::feed::record::FeedRecord;
 use crate::history::MemoryHistory;
 use crate::message::{ChainMessage, PeerMessage};
 
-const PAYER: MemberId = MemberId(1);
+const PAYER: AccountId = AccountId(1);
 
 struct Fixture {
     network: TestNetwork,
@@ -25,7 +25,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let network = TestNetwork::new(4, 100);
-        let mut payer_cut = Cut::new(&network.committee);
+        let mut payer_cut = Cut::new(&network.membership);
         network.pay(&mut payer_cut, PAYER, &[]);
         let step = Step::from_test_network(&network);
         let chain = Chain::from_test_step(&step);
@@ -38,7 +38,7 @@ impl Fixture {
         let remittances = RemittanceSet::new(&[0; 16], [(payee, &remittance)]);
         let header = self.payer_cut.create_payment_header(PAYER, &list, remittances.root());
         let batch = Batch::new(self.network.sign_batch(header.unwrap()).signed().clone(), list);
-        let head = self.network.certify(&batch, &[1, 2, 3].map(MemberId));
+        let head = self.network.certify(&batch, &[1, 2, 3].map(AccountId));
         self.payer_cut.apply_batch(&batch, head.clone());
         let remittances = remittances.into_proofs().next().map(|(_, proof)| proof);
         Receipt { remittances, ..Receipt::new(Head::clone(&head), batch.payments(), payee) }
@@ -110,7 +110,7 @@ fn receipt_that_a_seal_has_omitted_is_refused() {
     let mut fixture = Fixture::new();
     let (network, tip) = (&fixture.network, fixture.payer_cut.get_tip(PAYER));
     let head =
-        Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
+        Head::sign_seal(&network.membership, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let seal = CutEntry { head: head.into(), totals: tip.totals().clone().into() };
     _ = apply_certified(&mut fixture.step, &mut fixture.chain, vec![seal], Vec::new()).unwrap();
     let receipt = fixture.create_receipt(5);

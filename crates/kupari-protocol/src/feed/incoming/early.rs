@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
+use kupari_types::{AccountId, Batch, MAX_BATCH_PAYMENTS, Remittance, RemittanceProof, Usage};
 use rand::seq::IndexedRandom;
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
@@ -44,11 +44,11 @@ struct Entry {
 
 pub(super) struct EarlyRemittances {
     /// By payer and batch index.
-    entries: BTreeMap<(MemberId, u64), Entry>,
+    entries: BTreeMap<(AccountId, u64), Entry>,
     memory_bytes: usize,
     unverified_bytes: Usage,
     /// The payers that may have an entry that is not in the member's state.
-    unstored_payers: BTreeSet<MemberId>,
+    unstored_payers: BTreeSet<AccountId>,
     /// By payer, the encoded size of the proof that was stored last.
     stored_bytes: Vec<usize>,
 }
@@ -58,9 +58,9 @@ impl EarlyRemittances {
         let mut early = Self {
             entries: BTreeMap::new(),
             memory_bytes: 0,
-            unverified_bytes: Usage::new(step.committee.member_count()),
+            unverified_bytes: Usage::new(step.membership.registry.account_count()),
             unstored_payers: BTreeSet::new(),
-            stored_bytes: vec![0; step.committee.member_count()],
+            stored_bytes: vec![0; step.membership.registry.account_count()],
         };
         for (&payer, proof) in step.state().stored_remittances() {
             let index = step.state().cut().get_index(payer) + 1;
@@ -73,7 +73,7 @@ impl EarlyRemittances {
     pub fn insert_proof(
         &mut self,
         step: &Step,
-        key: (MemberId, u64),
+        key: (AccountId, u64),
         proof: RemittanceProof,
         fetch_ms: u64,
     ) {
@@ -105,7 +105,7 @@ impl EarlyRemittances {
     pub fn attach_proofs(
         &mut self,
         step: &Step,
-        mut attach: impl FnMut((MemberId, u64), RemittanceProof) -> bool,
+        mut attach: impl FnMut((AccountId, u64), RemittanceProof) -> bool,
     ) {
         let cut = step.state().cut();
         for (key, entry) in
@@ -160,7 +160,7 @@ impl EarlyRemittances {
         deadline_ms
     }
 
-    fn remove_entry(&mut self, key: (MemberId, u64)) {
+    fn remove_entry(&mut self, key: (AccountId, u64)) {
         self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
     }
 }
@@ -168,7 +168,7 @@ impl EarlyRemittances {
 /// Returns how long a member waits for the certificate that follows the remittances of `payer`.
 pub(crate) fn limit_fetch_delay_ms(
     step: &Step,
-    payer: MemberId,
+    payer: AccountId,
     timeout_ms: u64,
     round_ms: u64,
 ) -> u64 {
@@ -182,7 +182,7 @@ impl Entry {
     fn can_store_proof(
         &self,
         step: &Step,
-        payer: MemberId,
+        payer: AccountId,
         sum_stored_bytes: impl FnOnce() -> usize,
     ) -> bool {
         let stored = step.state().stored_remittances();
@@ -202,7 +202,7 @@ impl Entry {
         &mut self,
         step: &mut Step,
         fetch_queue: &mut FetchQueue,
-        payer: MemberId,
+        payer: AccountId,
         index: u64,
     ) {
         let (now_ms, reason) = (step.now_ms(), FetchReason::Heads(vec![(payer, index)]));
@@ -231,7 +231,7 @@ mod tests {
 
     fn create_proof(remittance_count: usize) -> RemittanceProof {
         let remittance = Remittance::default();
-        let remittances = std::iter::repeat_n((MemberId(0), &remittance), remittance_count);
+        let remittances = std::iter::repeat_n((AccountId(0), &remittance), remittance_count);
         RemittanceSet::new(&[0; 16], remittances).into_proofs().next().unwrap().1
     }
 
@@ -240,7 +240,7 @@ mod tests {
         let network = TestNetwork::new(4, 0);
         let mut step = Step::from_test_network(&network);
         let (mut early, mut cut) = (EarlyRemittances::new(&step), step.state().cut().clone());
-        let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(MemberId);
+        let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(AccountId);
         for (payer, count) in [
             (small_payer, 1),
             (large_payer, MAX_BATCH_PAYMENTS),
@@ -255,7 +255,7 @@ mod tests {
         assert_eq!(list_stored_payers(&mut step), [small_payer]);
         let locks =
             [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
-                network.pay(&mut cut, payer, &vec![(MemberId(0), 1); count]).into()
+                network.pay(&mut cut, payer, &vec![(AccountId(0), 1); count]).into()
             });
         step.record(ChainRecord::create_lock(locks));
         assert_eq!(list_stored_payers(&mut step), [small_payer, large_payer]);
@@ -267,12 +267,12 @@ mod tests {
     #[test]
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
         let mut step = Step::from_test_network(&TestNetwork::new(300, 0));
-        let (mut early, honest_key) = (EarlyRemittances::new(&step), (MemberId(299), 1));
+        let (mut early, honest_key) = (EarlyRemittances::new(&step), (AccountId(299), 1));
         let filler = create_proof(75);
         let fill_memory = |early: &mut EarlyRemittances, step: &Step| {
-            for key in (1..100)
-                .flat_map(|payer| (1..=2 * INDEX_WINDOW).map(move |index| (MemberId(payer), index)))
-            {
+            for key in (1..100).flat_map(|payer| {
+                (1..=2 * INDEX_WINDOW).map(move |index| (AccountId(payer), index))
+            }) {
                 early.insert_proof(step, key, filler.clone(), u64::MAX);
                 assert!(early.memory_bytes <= MAX_MEMORY_BYTES);
             }
@@ -285,14 +285,14 @@ mod tests {
         early.insert_proof(&step, honest_key, create_proof(10_000), u64::MAX);
         early.insert_proof(
             &step,
-            (MemberId(100), 1),
+            (AccountId(100), 1),
             create_proof(MAX_BATCH_PAYMENTS + 1),
             u64::MAX,
         );
         fill_memory(&mut early, &step);
         assert!(
             early.entries.contains_key(&honest_key)
-                && !early.entries.contains_key(&(MemberId(100), 1))
+                && !early.entries.contains_key(&(AccountId(100), 1))
         );
 
         step.now.monotonic_ms += LIFETIME_MS;

@@ -34,14 +34,14 @@ pub struct ReceiptPage {
 mod tests {
     use kupari_types::encoding::{decode, encode};
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, Head, MAX_BATCH_PAYMENTS, MemberId, PaymentList};
+    use kupari_types::{AccountId, Cut, Head, MAX_BATCH_PAYMENTS, PaymentList};
 
     use super::*;
 
     #[test]
     fn decoder_refuses_more_receipts_or_chunks_than_a_page_can_have() {
-        let (network, payer, payee) = (TestNetwork::new(4, 1), MemberId(0), MemberId(1));
-        let mut cut = Cut::new(&network.committee);
+        let (network, payer, payee) = (TestNetwork::new(4, 1), AccountId(0), AccountId(1));
+        let mut cut = Cut::new(&network.membership);
         network.pay(&mut cut, payer, &[(payee, 1)]);
         let payments = PaymentList::new(vec![(payee, 1); MAX_BATCH_PAYMENTS]);
         let mut receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), &payments, payee);

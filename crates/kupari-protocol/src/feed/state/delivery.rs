@@ -1,6 +1,6 @@
 //! Adds the details of saved payments to the history.
 
-use kupari_types::{MemberId, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::api::MissingRange;
 use crate::history::HistoryBody;
@@ -81,7 +81,7 @@ impl MemberState {
     }
 
     /// Returns whether that holds for the next such payment of `payer`.
-    pub(crate) fn may_repeat_next_event(&self, payer: MemberId) -> bool {
+    pub(crate) fn may_repeat_next_event(&self, payer: AccountId) -> bool {
         let total = self.chain.incoming[payer.index()].total;
         self.may_repeat_events()
             && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total < limit)
@@ -95,7 +95,7 @@ impl MemberState {
     }
 
     pub(crate) fn limit_repeatable_events(&mut self) {
-        let payers = (0..).map(MemberId).take(self.chain.incoming.len());
+        let payers = (0..).map(AccountId).take(self.chain.incoming.len());
         self.feed.repeatable_totals =
             payers.map(|payer| self.chain.cut.get_totals(payer).get(self.member)).collect();
     }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Header, MemberId, Receipt};
+use kupari_types::{AccountId, Header, Receipt};
 
 use crate::message::Direction::Incoming;
 use crate::state::MemberState;
 
 /// Verified receipts, by payer and batch index.
-pub(crate) type ImportedReceipts = BTreeMap<(MemberId, u64), Arc<Receipt>>;
+pub(crate) type ImportedReceipts = BTreeMap<(AccountId, u64), Arc<Receipt>>;
 
 impl MemberState {
     pub(crate) fn imported_receipts(&self) -> &ImportedReceipts {
@@ -19,7 +19,7 @@ impl MemberState {
     /// Iterates over the imported receipts of `payer`, in index order.
     pub(crate) fn iter_imported_receipts(
         &self,
-        payer: MemberId,
+        payer: AccountId,
     ) -> impl DoubleEndedIterator<Item = &Arc<Receipt>> {
         self.feed
             .imported_receipts
@@ -28,7 +28,7 @@ impl MemberState {
     }
 
     /// Returns the latest imported receipt of `payer`, if the cut has not reached its batch.
-    pub fn find_unapplied_receipt(&self, payer: MemberId) -> Option<&Arc<Receipt>> {
+    pub fn find_unapplied_receipt(&self, payer: AccountId) -> Option<&Arc<Receipt>> {
         let latest = self.iter_imported_receipts(payer).next_back();
         latest.filter(|receipt| receipt.certified.header.index > self.chain.cut.get_index(payer))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{LedgerView, Settlement};
-use kupari_types::{Committee, Digest, Domain, MemberId};
+use kupari_types::{AccountId, Digest, Domain, Membership};
 
 use crate::api::{DiscardedStatements, Revision, Statement};
 use crate::history::HistoryBody;
@@ -56,7 +56,7 @@ impl Statements {
     /// Returns the sequence number below which the payments of `payer` are settled. Those of a
     /// settlement that the ledger has lost are not, until the next statement has them, unless release
     /// 0.1.0 has reported them as settled.
-    pub fn get_settled_next_sequence(&self, payer: MemberId) -> u64 {
+    pub fn get_settled_next_sequence(&self, payer: AccountId) -> u64 {
         match self.get_settlement_after_view() {
             Some(latest) => latest.pairs[payer.index()].next_sequence,
             None if self.is_latest_lost() && !self.settled_view.is_migrated() => {
@@ -75,8 +75,12 @@ impl Statements {
         if is_copied { latest_ms.max(view.time_ms) } else { latest_ms }
     }
 
-    pub(crate) fn new(committee: &Committee) -> Self {
-        Self { count: 0, latest: None, settled_view: Arc::new(LedgerView::from_genesis(committee)) }
+    pub(crate) fn new(membership: &Membership) -> Self {
+        Self {
+            count: 0,
+            latest: None,
+            settled_view: Arc::new(LedgerView::from_genesis(membership)),
+        }
     }
 }
 

@@ -33,7 +33,7 @@ fn create_statements_record(settlements: &[(u64, u64)]) -> Record {
 /// Returns a member at block 35 of run 1, with a deposit of 70 and three statements.
 fn create_step() -> Step {
     let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
-    let genesis_view = LedgerView::from_genesis(&step.committee);
+    let genesis_view = LedgerView::from_genesis(&step.membership);
     let mut view = LedgerView { height: 35, settlement_count: 3, ..genesis_view };
     view.lineage.start_run(BlockId { run_id: 1, height: 1 });
     view.accounts[0].deposited += 70;
@@ -55,10 +55,10 @@ fn deposit_events_do_not_depend_on_the_observed_blocks() {
         let mut view = views[views.len() - 1].clone();
         view.height += 1;
         if kind == TransferKind::Deposit {
-            view.accounts[usize::from(member)].deposited += u128::from(amount);
+            view.accounts[member as usize].deposited += u128::from(amount);
         }
         let (height, member, id) =
-            (view.height, kupari_types::MemberId(member), Default::default());
+            (view.height, kupari_types::AccountId(member), Default::default());
         view.recent_transfers.push(WalletTransfer { height, member, kind, id, amount });
         views.push(view);
     }
@@ -69,7 +69,7 @@ fn deposit_events_do_not_depend_on_the_observed_blocks() {
     assert_eq!(list_account_changes(&step, &views[0], &views[4]), expected);
 
     // The deposit of 70 is not in `recent_transfers`.
-    let genesis_view = LedgerView::from_genesis(&step.committee);
+    let genesis_view = LedgerView::from_genesis(&step.membership);
     let changes = list_account_changes(&step, &genesis_view, &views[4]);
     assert_eq!((changes[0].amount, changes[0].total, &changes[1..]), (70, 70, &expected[..]));
 }

@@ -39,25 +39,25 @@ impl Fixture {
     fn new() -> Self {
         let network = TestNetwork::new(MEMBER_COUNT, 0);
         let create_skip = |payer| {
-            let batch = Arc::new(network.create_batch(&Cut::new(&network.committee), payer, &[]));
+            let batch = Arc::new(network.create_batch(&Cut::new(&network.membership), payer, &[]));
             (batch.clone(), network.certify(&batch, &[payer]))
         };
         Self {
-            applied: (1..=FLOODER_COUNT as u16).map(MemberId).map(create_skip).collect(),
+            applied: (1..=FLOODER_COUNT as u32).map(AccountId).map(create_skip).collect(),
             network,
         }
     }
 
     /// Returns member 0, the flooders and an honest member. It expects none of them to aggregate.
-    fn start_leader(&self) -> (Leader, Vec<MemberId>, MemberId) {
-        let Step { committee, member, tuning, now, rng, .. } =
+    fn start_leader(&self) -> (Leader, Vec<AccountId>, AccountId) {
+        let Step { membership, member, tuning, now, rng, .. } =
             Step::from_test_network(&self.network);
-        let state = MemberState::new(&committee, member);
+        let state = MemberState::new(&membership, member);
         let ids = IdRegistry::new(state.outbox(), &[]);
-        let options = StepOptions { committee, member, tuning, state, ids, rng, now };
+        let options = StepOptions { membership, member, tuning, state, ids, rng, now };
         let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
         leader.chain = Chain::from_test_step(&leader.step);
-        let mut peers = Vec::from_iter(self.network.committee.members().skip(1));
+        let mut peers = Vec::from_iter(self.network.membership.registry.accounts().skip(1));
         peers.iter().for_each(|&peer| leader.step.peers.set_connected(peer, true));
         _ = apply_certified(&mut leader.step, &mut leader.chain, Vec::new(), self.applied.clone())
             .unwrap();
@@ -67,15 +67,15 @@ impl Fixture {
 
     /// Returns a bundle that is ahead of the cut, and more certificates of it than a flood may check.
     fn create_unusable_certificates(&self) -> Vec<PeerMessage> {
-        let (committee, payer) = (&self.network.committee, MemberId(200));
-        let mut cut = Cut::new(committee);
+        let (membership, payer) = (&self.network.membership, AccountId(200));
+        let mut cut = Cut::new(membership);
         self.network.pay(&mut cut, payer, &[]);
         let batch = self.network.create_batch(&cut, payer, &[]);
-        let sum_shares = |signers: &[MemberId]| {
+        let sum_shares = |signers: &[AccountId]| {
             self.network.certify(&batch, signers).certified.certificate.clone()
         };
-        let members = Vec::from_iter(committee.members());
-        let (base_signers, others) = members.split_at(committee.quorum_size());
+        let members = Vec::from_iter(membership.registry.accounts());
+        let (base_signers, others) = members.split_at(membership.committee.quorum_size());
         let base = sum_shares(base_signers);
         let shares =
             Vec::from_iter(others.iter().map(|&signer| (signer, sum_shares(&[signer]).aggregate)));
@@ -88,8 +88,11 @@ impl Fixture {
             .flat_map(|first| shares[50..].iter().map(move |second| (first, second)))
         {
             let signers = base.signers.iter().chain([first.0, second.0]).collect();
-            let aggregate =
-                committee.verifier().aggregate_endorsements(&[base.aggregate, first.1, second.1]);
+            let aggregate = membership.registry.verifier().aggregate_endorsements(&[
+                base.aggregate,
+                first.1,
+                second.1,
+            ]);
             let certificate = Arc::new(Certificate::new(base.root, signers, aggregate.unwrap()));
             messages.extend([
                 bundle.clone(),
@@ -106,12 +109,12 @@ impl Fixture {
     fn create_messages(&self) -> Vec<PeerMessage> {
         let (batches, heads): (Vec<_>, Vec<_>) = self.applied.iter().cloned().unzip();
         let fresh_batches = (100..250).map(|payer| {
-            self.network.create_batch(&Cut::new(&self.network.committee), MemberId(payer), &[])
+            self.network.create_batch(&Cut::new(&self.network.membership), AccountId(payer), &[])
         });
         let bundle = Arc::new(Bundle { batches: fresh_batches.map(Arc::new).collect() });
         let (indexes, remittance) = (vec![0; MEMBER_COUNT], Remittance::default());
         let proofs =
-            RemittanceSet::new(&[0; 16], [(MemberId(0), &remittance); 1_000]).into_proofs();
+            RemittanceSet::new(&[0; 16], [(AccountId(0), &remittance); 1_000]).into_proofs();
         let shard_bytes = vec![0u8; 1_000];
         let tree = MerkleTree::new(vec![Digest::compute(Domain::BundleShard, &shard_bytes); 16]);
         let root = tree.root();
@@ -119,7 +122,7 @@ impl Fixture {
         let layout = ShardLayout { root, payload_bytes: 8_000, data_count: 8, total_count: 16 };
         let task = RelayTask {
             shards: vec![shard.clone()],
-            recipients: self.network.committee.members().collect(),
+            recipients: self.network.membership.registry.accounts().collect(),
         };
         let report = LinkReport {
             distances: vec![Distance::default(); MEMBER_COUNT],
@@ -141,7 +144,7 @@ impl Fixture {
             PeerMessage::Aggregation(AggregationMessage::Shard(shard)),
             PeerMessage::Chain(ChainMessage::Certified(heads[0].certified.clone().into())),
             PeerMessage::Chain(ChainMessage::Announce(
-                self.network.committee.members().map(|payer| (payer, 9)).collect(),
+                self.network.membership.registry.accounts().map(|payer| (payer, 9)).collect(),
             )),
             PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
                 indexes: indexes.clone(),
@@ -176,7 +179,7 @@ impl Fixture {
     ) {
         let (mut leader, flooders, honest_peer) = self.start_leader();
         let name = sequences.clone().flatten().last().unwrap().get_traffic().name;
-        let mut cut = Cut::new(&self.network.committee);
+        let mut cut = Cut::new(&self.network.membership);
         let bundle = Bundle { batches: vec![self.network.pay(&mut cut, honest_peer, &[]).into()] };
         let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
         let request =
@@ -277,8 +280,8 @@ fn message_above_the_size_of_its_type_bans_its_sender() {
 fn forwarded_batches_do_not_use_up_the_allowance_of_their_sender() {
     let fixture = Fixture::new();
     let (mut leader, _, honest_peer) = fixture.start_leader();
-    let mut cut = Cut::new(&fixture.network.committee);
-    let forwarded = Arc::new(fixture.network.create_batch(&cut, MemberId(150), &[]));
+    let mut cut = Cut::new(&fixture.network.membership);
+    let forwarded = Arc::new(fixture.network.create_batch(&cut, AccountId(150), &[]));
     for _ in 0..10_000 {
         leader.handle_peer_message(
             honest_peer,

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::meter::MeteredHistory;
@@ -165,7 +165,7 @@ impl Leader {
 
     fn advance_update(
         &mut self,
-        peer: MemberId,
+        peer: AccountId,
         update: PendingUpdate,
         is_new: bool,
     ) -> Result<(), InvalidData> {

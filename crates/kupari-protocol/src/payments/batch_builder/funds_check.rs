@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_types::ledger::HeightAnswer;
-use kupari_types::{MemberId, MemberSet};
+use kupari_types::{AccountId, MemberSet};
 use rand::RngExt;
 
 use crate::Effect;
@@ -42,7 +42,7 @@ struct FundsQueryRound {
     next_query_ms: u64,
     ledger_height: Option<u64>,
     /// What the state lacks of each other member's latest report.
-    open_reports: BTreeMap<MemberId, FundsReport>,
+    open_reports: BTreeMap<AccountId, FundsReport>,
     covered_members: MemberSet,
 }
 
@@ -64,7 +64,7 @@ impl FundsCheck {
         }
     }
 
-    pub fn handle_report(&mut self, from: MemberId, nonce: u64, report: FundsReport) {
+    pub fn handle_report(&mut self, from: AccountId, nonce: u64, report: FundsReport) {
         if let Some(round) = self.find_round(nonce)
             && !round.covered_members.contains(from)
         {
@@ -101,7 +101,7 @@ impl FundsCheck {
             && step.poll_deadline(self.next_round_ms)
         {
             // A round costs about as many messages as a bundle.
-            let member_count = step.committee.member_count() as u64;
+            let member_count = step.membership.registry.account_count() as u64;
             let interval_ms = 2 * step.tuning.bundle_interval_us_per_member * member_count / 1_000;
             self.next_round_ms = step.now_ms() + interval_ms;
             self.round = Some(FundsQueryRound {
@@ -132,7 +132,7 @@ impl FundsQueryRound {
         if self.ledger_height.is_none() {
             step.effects.push(Effect::QueryLedgerHeight { nonce });
         }
-        for member in step.committee.members() {
+        for member in step.membership.registry.accounts() {
             if !self.covered_members.contains(member) {
                 step.send(member, PaymentsMessage::FundsQuery { nonce });
             }
@@ -143,8 +143,9 @@ impl FundsQueryRound {
     fn poll_completion(&mut self, step: &mut Step) -> Option<u128> {
         let is_overdue = step.poll_deadline(self.timeout_ms);
         let (state, member) = (step.state(), step.member);
-        let is_covered = |&mut (payer, total): &mut (MemberId, u64)| {
-            step.committee.contains(payer) && total <= state.cut().get_totals(payer).get(member)
+        let is_covered = |&mut (payer, total): &mut (AccountId, u64)| {
+            step.membership.registry.contains(payer)
+                && total <= state.cut().get_totals(payer).get(member)
         };
         let covered_reports = self.open_reports.extract_if(.., |_, report| {
             for totals in [&mut report.certified_totals, &mut report.locked_totals] {
@@ -156,7 +157,8 @@ impl FundsQueryRound {
         });
         covered_reports.for_each(|(peer, _)| _ = self.covered_members.insert(peer));
         let has_block = self.ledger_height.is_some_and(|height| height <= state.ledger().height);
-        let open_count = step.committee.quorum_size().saturating_sub(self.covered_members.len());
+        let open_count =
+            step.membership.committee.quorum_size().saturating_sub(self.covered_members.len());
         if self.queue_indexes.is_empty() || (has_block || is_overdue) && open_count == 0 {
             return Some(0);
         } else if !is_overdue || self.open_reports.len() < open_count {
@@ -173,16 +175,16 @@ fn sum_missing_funds(step: &Step, report: &FundsReport) -> u128 {
     let (state, member) = (step.state(), step.member);
     let deposits = report.deposited.saturating_sub(state.ledger().get_account(member).deposited);
     (report.certified_totals.iter())
-        .filter(|&&(payer, _)| step.committee.contains(payer))
+        .filter(|&&(payer, _)| step.membership.registry.contains(payer))
         .map(|&(payer, total)| total.saturating_sub(state.cut().get_totals(payer).get(member)))
         .fold(deposits, |sum, amount| sum.saturating_add(amount.into()))
 }
 
-pub(crate) fn answer_funds_query(step: &mut Step, peer: MemberId, nonce: u64) {
+pub(crate) fn answer_funds_query(step: &mut Step, peer: AccountId, nonce: u64) {
     let state = step.state();
     let deposited = state.ledger().get_account(peer).deposited;
     let mut report = FundsReport { deposited, ..FundsReport::default() };
-    for payer in step.committee.members() {
+    for payer in step.membership.registry.accounts() {
         let certified_total = state.cut().get_totals(payer).get(peer);
         let locks = state.get_locked_chain(payer).batches.iter();
         let locked_total = (locks.flat_map(|batch| batch.payments().iter_payee(peer)))
@@ -204,7 +206,7 @@ mod tests {
 
     #[test]
     fn round_waits_for_funds_that_a_quorum_may_know_but_for_no_single_member() {
-        let totals = vec![(MemberId(1), 1)];
+        let totals = vec![(AccountId(1), 1)];
         let deposit = FundsReport { deposited: u128::MAX, ..FundsReport::default() };
         let certificate =
             FundsReport { certified_totals: totals.clone(), ..FundsReport::default() };
@@ -229,8 +231,8 @@ mod tests {
             }
             for index in 0..4 {
                 let report = (index < report_count).then(|| report.clone());
-                check.handle_report(MemberId(index), nonce, report.unwrap_or_default());
-                check.handle_report(MemberId(index), !nonce, FundsReport::default());
+                check.handle_report(AccountId(index), nonce, report.unwrap_or_default());
+                check.handle_report(AccountId(index), !nonce, FundsReport::default());
             }
             let results = [0, ROUND_TIMEOUT_MS].map(|now_ms| {
                 step.now.monotonic_ms = now_ms;

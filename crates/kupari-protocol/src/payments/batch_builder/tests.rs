@@ -29,7 +29,7 @@ fn accept_payment(step: &mut Step, id: &str, amount: u64, priority: Priority) {
 
 fn accept_with_options(step: &mut Step, id: &str, amount: u64, options: PaymentOptions) {
     let (remittance, options) = (Remittance::new(id.to_owned(), String::new()), options.into());
-    let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
+    let request = PaymentRequest { remittance, payee: AccountId(1), amount, options };
     let accepted_at_ms = step.get_timestamp_ms();
     step.record(PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {
         request,
@@ -58,8 +58,8 @@ fn run_round(builder: &mut BatchBuilder, step: &mut Step, missing_amount: u64) {
         Effect::QueryLedgerHeight { nonce } => Some(*nonce),
         _ => None,
     });
-    for member in (0..4).map(MemberId) {
-        let certified_totals = vec![(MemberId(1), missing_amount)];
+    for member in (0..4).map(AccountId) {
+        let certified_totals = vec![(AccountId(1), missing_amount)];
         let report = FundsReport { certified_totals, ..FundsReport::default() };
         builder.funds_check.handle_report(member, nonce.unwrap(), report);
     }
@@ -128,7 +128,7 @@ fn create_builder_after_seal() -> (BatchBuilder, Step) {
     assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
     let tip = step.state().cut().get_tip(step.member);
     let head =
-        Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
+        Head::sign_seal(&network.membership, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
     step.record(ChainRecord::Advance { entries, batches: Vec::new() });
     builder.reset();
@@ -215,9 +215,9 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
         (1, Some((FundsClaim::Reserved, 1))),
     ]));
     // The new leader has a quorum's answers, one of which is a minute behind.
-    step.clock = IntervalClock::new(&step.committee, step.member, 0, step.now);
-    step.clock.handle_answer(step.now, MemberId(1), 0, step.now.unix_ms);
-    step.clock.handle_answer(step.now, MemberId(2), 0, 0);
+    step.clock = IntervalClock::new(&step.membership, step.member, 0, step.now);
+    step.clock.handle_answer(step.now, AccountId(1), 0, step.now.unix_ms);
+    step.clock.handle_answer(step.now, AccountId(2), 0, 0);
     let mut builder = BatchBuilder::new(step.state());
     accept_payment(&mut step, "fee", 1, Priority::High);
     assert!(builder.scan_queue(&step).0.is_empty());

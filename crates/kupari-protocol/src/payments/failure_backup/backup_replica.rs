@@ -1,6 +1,6 @@
 //! Stores the other members' logs of failed ids, and returns them.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::is_successor;
@@ -18,7 +18,7 @@ const WRITE_COST_FACTOR: usize = 4;
 pub(crate) fn store_suffix(
     step: &mut Step,
     failure_backup: &mut FailureBackup,
-    owner: MemberId,
+    owner: AccountId,
     suffix: FailureLog,
     is_urgent: bool,
 ) -> Result<usize, InvalidData> {
@@ -57,11 +57,11 @@ pub(super) fn send_acks(
 /// more than a prefix, so only the few successors send one.
 pub(crate) fn find_copy_for_recovery(
     step: &Step,
-    owner: MemberId,
+    owner: AccountId,
     end: FailurePosition,
 ) -> Option<FailureLog> {
     let stored = step.state().get_failure_log(owner);
-    let may_diverge = stored.end != end && is_successor(&step.committee, step.member, owner);
+    let may_diverge = stored.end != end && is_successor(&step.membership, step.member, owner);
     (may_diverge || is_ahead(stored, end)).then(|| stored.clone())
 }
 

@@ -7,16 +7,16 @@ use crate::api::{Failure, HoldReason, PaymentRequest};
 use crate::message::{PaymentsMessage, PeerMessage};
 use crate::payments::record::PaymentsRecord;
 
-const OWNER: MemberId = MemberId(0);
+const OWNER: AccountId = AccountId(0);
 
 fn create_step(network: &TestNetwork) -> Step {
     let mut step = Step::from_test_network(network);
-    network.committee.members().for_each(|peer| step.peers.set_connected(peer, true));
+    network.membership.registry.accounts().for_each(|peer| step.peers.set_connected(peer, true));
     step
 }
 
 fn create_backup(step: &Step) -> FailureBackup {
-    FailureBackup::new(&step.committee, step.state().get_failure_log(step.member))
+    FailureBackup::new(&step.membership, step.state().get_failure_log(step.member))
 }
 
 /// Returns what `step` sends if its committed state is `committed`.
@@ -24,7 +24,7 @@ fn collect_messages(
     step: &mut Step,
     failure_backup: &mut FailureBackup,
     committed: &MemberState,
-) -> Vec<(MemberId, PeerMessage)> {
+) -> Vec<(AccountId, PeerMessage)> {
     advance(step, failure_backup, committed);
     let get_message = |effect| match effect {
         Effect::SendPeer { to, message } => (to, message),
@@ -55,12 +55,13 @@ fn cancellation_goes_to_every_member_and_needs_a_quorum() {
     handle_ack(
         &mut step,
         failure_backup,
-        MemberId(12),
+        AccountId(12),
         FailurePosition { checksum: 7, ..end },
         None,
     )
     .unwrap();
-    for backup_replica in (1..).map(MemberId).take(network.committee.quorum_size() - 1) {
+    for backup_replica in (1..).map(AccountId).take(network.membership.committee.quorum_size() - 1)
+    {
         assert!(!failure_backup.is_replicated(end.count));
         handle_ack(&mut step, failure_backup, backup_replica, end, None).unwrap();
     }
@@ -69,7 +70,7 @@ fn cancellation_goes_to_every_member_and_needs_a_quorum() {
 
 #[test]
 fn backup_replica_acknowledges_only_a_committed_copy() {
-    let (network, owner) = (TestNetwork::new(4, 0), MemberId(1));
+    let (network, owner) = (TestNetwork::new(4, 0), AccountId(1));
     let copy = cancel_ids(&mut create_step(&network), 2);
     let mut backup_replica = Step::from_test_network(&network);
     let failure_backup = &mut create_backup(&backup_replica);
@@ -111,7 +112,7 @@ fn backup_replica_cannot_change_a_failure() {
 fn forgotten_failure_is_either_recovered_or_holds_payments_until_reconciled() {
     let network = TestNetwork::new(300, 0);
     let (remittance, options) = Default::default();
-    let request = PaymentRequest { remittance, payee: MemberId(1), amount: 1, options };
+    let request = PaymentRequest { remittance, payee: AccountId(1), amount: 1, options };
     for (count, expected_failure, expected_hold) in
         [(4_096, Some(Failure::Cancelled), None), (4_097, None, Some(HoldReason::Confirmation))]
     {

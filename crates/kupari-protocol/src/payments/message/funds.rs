@@ -1,7 +1,7 @@
 //! What one member knows of another's funds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 use kupari_types::encoding::decode_member_list;
 
 /// Everything that the sender knows to be paid to the receiver. It is not verifiable.
@@ -11,8 +11,8 @@ pub struct FundsReport {
     pub deposited: u128,
     /// The payers that have paid the receiver, each with that total in the sender's cut.
     #[borsh(deserialize_with = "decode_member_list")]
-    pub certified_totals: Vec<(MemberId, u64)>,
+    pub certified_totals: Vec<(AccountId, u64)>,
     /// The totals that the sender's locks raise.
     #[borsh(deserialize_with = "decode_member_list")]
-    pub locked_totals: Vec<(MemberId, u64)>,
+    pub locked_totals: Vec<(AccountId, u64)>,
 }

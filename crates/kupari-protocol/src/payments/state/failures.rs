@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::message::{FailedId, FailureLog, compute_failure_capacity};
 use crate::state::MemberState;
@@ -14,7 +14,7 @@ static EMPTY_LOG: LazyLock<FailureLog> = LazyLock::new(FailureLog::default);
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Failures {
     /// By owner, this member included.
-    logs: BTreeMap<MemberId, FailureLog>,
+    logs: BTreeMap<AccountId, FailureLog>,
     /// The member's failures that its history lost in a rollback.
     recovered_ids: BTreeSet<FailedId>,
     /// Whether it lost others too, and no operator has reconciled that.
@@ -22,7 +22,7 @@ pub(crate) struct Failures {
 }
 
 impl MemberState {
-    pub(crate) fn get_failure_log(&self, owner: MemberId) -> &FailureLog {
+    pub(crate) fn get_failure_log(&self, owner: AccountId) -> &FailureLog {
         self.payments.failures.logs.get(&owner).unwrap_or(&EMPTY_LOG)
     }
 
@@ -59,7 +59,7 @@ impl MemberState {
         self.payments.failures.logs.entry(self.member).or_default().push(id, capacity);
     }
 
-    pub(crate) fn store_failed_ids(&mut self, owner: MemberId, suffix: &FailureLog) {
+    pub(crate) fn store_failed_ids(&mut self, owner: AccountId, suffix: &FailureLog) {
         let capacity = self.get_failure_capacity();
         self.payments.failures.logs.entry(owner).or_default().apply_suffix(suffix, capacity);
     }

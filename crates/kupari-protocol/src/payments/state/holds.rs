@@ -11,7 +11,7 @@
 //! A client cannot know that about a request whose answer it never got. Its confirmation therefore
 //! never releases a payment that could be a forgotten one unchanged.
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::api::{Failure, HoldReason, MissingRange, PaymentRequest};
 use crate::message::Direction::Outgoing;
@@ -83,16 +83,16 @@ impl MemberState {
     }
 
     /// Returns whether an operator has reconciled `payee`, even before the latest rollback.
-    pub(crate) fn was_reconciled(&self, payee: MemberId) -> bool {
+    pub(crate) fn was_reconciled(&self, payee: AccountId) -> bool {
         self.payments.reconciled_payees.contains(&payee)
             || self.payments.reconciliation_indexes.contains_key(&payee)
     }
 
-    fn iter_payees(&self) -> impl Iterator<Item = MemberId> {
-        (0..).map(MemberId).take(self.chain.outgoing.len())
+    fn iter_payees(&self) -> impl Iterator<Item = AccountId> {
+        (0..).map(AccountId).take(self.chain.outgoing.len())
     }
 
-    fn iter_unrecovered_payees(&self) -> impl Iterator<Item = MemberId> {
+    fn iter_unrecovered_payees(&self) -> impl Iterator<Item = AccountId> {
         let unanswered =
             self.iter_payees().filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
         unanswered.chain(self.payments.unrecovered.iter().map(|range| range.counterparty))
@@ -100,7 +100,7 @@ impl MemberState {
 
     /// Returns the payees that may have forgotten payments, each with whether it is reconciled. Until
     /// the recovery from a rollback ends, the cut may lack a saved batch too.
-    pub(crate) fn list_unrecovered_payees(&self) -> Vec<(MemberId, bool)> {
+    pub(crate) fn list_unrecovered_payees(&self) -> Vec<(AccountId, bool)> {
         let create_entry = |payee| (payee, self.payments.reconciled_payees.contains(&payee));
         match self.chain.recovery.is_some() && self.chain.is_rollback_reported {
             true => self.iter_payees().map(create_entry).collect(),
@@ -134,12 +134,12 @@ impl MemberState {
 
     /// Returns the queue index of the first payment after the reconciliation of `payee`, if there
     /// has been one since the latest rollback.
-    pub(crate) fn get_reconciliation_index(&self, payee: MemberId) -> Option<QueueIndex> {
+    pub(crate) fn get_reconciliation_index(&self, payee: AccountId) -> Option<QueueIndex> {
         let queue_index = self.payments.reconciliation_indexes.get(&payee);
         queue_index.copied().filter(|_| self.payments.reconciled_payees.contains(&payee))
     }
 
-    pub(crate) fn set_reconciliation_index(&mut self, payee: MemberId) {
+    pub(crate) fn set_reconciliation_index(&mut self, payee: AccountId) {
         self.payments.reconciliation_indexes.insert(payee, self.payments.outbox.next_queue_index());
     }
 
@@ -152,13 +152,13 @@ impl MemberState {
         }
     }
 
-    pub(crate) fn remove_unrecovered(&mut self, payee: MemberId) {
+    pub(crate) fn remove_unrecovered(&mut self, payee: AccountId) {
         self.payments.unrecovered.retain(|range| range.counterparty != payee);
     }
 
     /// The member itself is no payee, and stands for its forgotten failures. A payment that they hold
     /// may be a retry of one, so it still needs a confirmation afterwards.
-    pub(crate) fn reconcile_payee(&mut self, payee: MemberId) {
+    pub(crate) fn reconcile_payee(&mut self, payee: AccountId) {
         if payee == self.member && std::mem::take(&mut self.payments.failures.has_gap) {
             self.payments.outbox.mark_queue_unconfirmed(&self.payments.confirmed);
         }

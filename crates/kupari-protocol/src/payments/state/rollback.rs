@@ -52,7 +52,7 @@ impl MemberState {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{MemberId, Remittance};
+    use kupari_types::{AccountId, Remittance};
 
     use super::*;
     use crate::api::{MissingRange, PaymentRequest};
@@ -65,7 +65,7 @@ mod tests {
     #[test]
     fn restart_resumes_a_rollback_only_if_the_member_has_signed_nothing_since() {
         for (has_finished_locks, expected_event_count) in [(false, 1), (true, 2)] {
-            let mut state = MemberState::new(&TestNetwork::new(4, 100).committee, MemberId(0));
+            let mut state = MemberState::new(&TestNetwork::new(4, 100).membership, AccountId(0));
             let mut entries = Vec::new();
             let history = &mut HistorySink::Collect(&mut entries);
             state.begin_recovery();
@@ -86,14 +86,15 @@ mod tests {
 
     #[test]
     fn possible_duplicate_is_never_reported_as_expired_or_cancelled() {
-        let (committee, payee) = (TestNetwork::new(4, 100).committee, MemberId(1));
+        let (membership, payee) = (TestNetwork::new(4, 100).membership, AccountId(1));
         let range =
             MissingRange { counterparty: payee, first_sequence: 1, last_sequence: 1, amount: 30 };
         for failure in [Failure::Expired, Failure::Cancelled] {
             for (amount, expected) in [(30, Failure::PossibleDuplicate), (31, failure)] {
                 let remittance = Remittance::new("retry".to_owned(), String::new());
                 let request = PaymentRequest { remittance, payee, amount, options: <_>::default() };
-                let (mut state, mut entries) = (MemberState::new(&committee, MemberId(0)), vec![]);
+                let (mut state, mut entries) =
+                    (MemberState::new(&membership, AccountId(0)), vec![]);
                 for record in [
                     FeedRecord::ReportMissing(Direction::Outgoing, range).into(),
                     PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {

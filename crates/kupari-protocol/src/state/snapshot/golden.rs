@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kupari_replication::{Payload, Position, Snapshot, StoredLog};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Committee, MemberId, Time};
+use kupari_types::{AccountId, Membership, Time};
 
 use crate::api::Rollback;
 use crate::history::{HistoryBody, HistoryEntry, HistoryStore, MemoryHistory};
@@ -29,10 +29,10 @@ struct Transition {
     snapshot_after: Bytes,
 }
 
-fn check_transition(committee: &Committee, transition: Transition) {
+fn check_transition(membership: &Membership, transition: Transition) {
     let decode_snapshot = |state| {
         let snapshot = Snapshot { position: Position::default(), state };
-        MemberState::from_snapshot(committee, MemberId(0), Some(&snapshot)).unwrap()
+        MemberState::from_snapshot(membership, AccountId(0), Some(&snapshot)).unwrap()
     };
     let (start, mut state) = decode_snapshot(transition.snapshot_before);
     let mut entries = Vec::new();
@@ -45,19 +45,19 @@ fn check_transition(committee: &Committee, transition: Transition) {
 
 #[test]
 fn released_log_entries_yield_the_released_history_and_state() {
-    let committee = TestNetwork::new(4, 0).committee;
+    let membership = TestNetwork::new(4, 0).membership;
     let paths = Vec::from_iter(fs::read_dir(DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
     assert_eq!(paths.len(), 47);
     for path in paths {
         println!("replaying {}", path.display());
-        check_transition(&committee, decode(&fs::read(path).unwrap()).unwrap());
+        check_transition(&membership, decode(&fs::read(path).unwrap()).unwrap());
     }
 }
 
 /// The snapshot follows the start of a recovery, which has cleared its record of any rollback.
 #[test]
 fn upgraded_node_abstains_after_any_rollback_in_its_history() {
-    let (network, member, replica) = (TestNetwork::new(4, 0), MemberId(0), 0);
+    let (network, member, replica) = (TestNetwork::new(4, 0), AccountId(0), 0);
     let golden_bytes = fs::read(format!("{DIRECTORY}/BeginTerm.recovery.bin")).unwrap();
     let released_snapshot = decode::<Transition>(&golden_bytes).unwrap().snapshot_after;
     // The snapshot covers three of four entries. One of a later version has its abstention, or has ended it.
@@ -76,14 +76,14 @@ fn upgraded_node_abstains_after_any_rollback_in_its_history() {
         let encoded_end = encode(&ends[2]);
         let state = match version {
             2 => [&encoded_end, &released_snapshot[encoded_end.len()..]].concat(),
-            _ => MemberState::new(&network.committee, member).encode_snapshot(ends[2]),
+            _ => MemberState::new(&network.membership, member).encode_snapshot(ends[2]),
         };
         let snapshot = Some(Snapshot { position: Position::default(), state: state.into() });
         let stored = StoredLog { snapshot, ..StoredLog::default() };
         let (replicas, tuning) = (vec![replica], Default::default());
         let options = NodeOptions { member, replica, replicas, seed: [0; 32], tuning };
-        let (committee, keys) = (network.committee.clone(), network.keys[0].clone());
-        let node = Node::new(options, committee, keys, stored, history, Time::default()).unwrap();
+        let (membership, keys) = (network.membership.clone(), network.keys[0].clone());
+        let node = Node::new(options, membership, keys, stored, history, Time::default()).unwrap();
         let is_abstaining = node.get_committed_state().abstention().is_some();
         assert_eq!(is_abstaining, expected, "rollback_index {rollback_index}, version {version}");
     }

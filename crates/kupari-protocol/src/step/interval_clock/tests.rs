@@ -22,13 +22,13 @@ struct Fixture {
 impl Fixture {
     /// `offsets` has the error of each member's clock and then the ledger's, or `None` for a silent
     /// source. The others read their clocks 10 ms after the first query, and answer `delay_ms` later.
-    fn start(committee: &Committee, offsets: &[Option<i64>], delay_ms: u64) -> Self {
+    fn start(membership: &Membership, offsets: &[Option<i64>], delay_ms: u64) -> Self {
         let unix_ms = ORIGIN_MS.saturating_add_signed(offsets[0].unwrap());
         let now = Time { monotonic_ms: 0, unix_ms };
-        let clock = IntervalClock::new(committee, MemberId(0), NONCE_OFFSET, now);
+        let clock = IntervalClock::new(membership, AccountId(0), NONCE_OFFSET, now);
         let mut fixture = Self { clock, now, true_ms: ORIGIN_MS };
         fixture.advance_time(10 + delay_ms);
-        for (source, offset_ms) in (0..).map(MemberId).zip(offsets).skip(1) {
+        for (source, offset_ms) in (0..).map(AccountId).zip(offsets).skip(1) {
             if let Some(offset_ms) = *offset_ms {
                 let unix_ms = (ORIGIN_MS + 10).saturating_add_signed(offset_ms);
                 fixture.clock.handle_answer(fixture.now, source, NONCE_OFFSET, unix_ms);
@@ -38,11 +38,11 @@ impl Fixture {
     }
 
     fn from_offsets(offsets: &[Option<i64>]) -> Self {
-        Self::start(&TestNetwork::new(offsets.len() - 1, 0).committee, offsets, 10)
+        Self::start(&TestNetwork::new(offsets.len() - 1, 0).membership, offsets, 10)
     }
 
     /// Returns the source and the nonce of each query that is due after `duration_ms`.
-    fn advance_time(&mut self, duration_ms: u64) -> Vec<(MemberId, u64)> {
+    fn advance_time(&mut self, duration_ms: u64) -> Vec<(AccountId, u64)> {
         for time_ms in [&mut self.now.monotonic_ms, &mut self.now.unix_ms, &mut self.true_ms] {
             *time_ms += duration_ms;
         }
@@ -91,22 +91,25 @@ impl Fixture {
 fn interval_is_right_for_all_outages_and_tolerated_wrong_clocks() {
     let mut case_count = 0;
     for member_count in 2..=7 {
-        let committee = TestNetwork::new(member_count, 0).committee;
+        let membership = TestNetwork::new(member_count, 0).membership;
         for case in 0..1_usize << (2 * (member_count + 1)) {
             let offsets = Vec::from_iter((0..=member_count).map(|source| {
                 [Some(0), Some(FAST_MS), Some(SLOW_MS), None][case >> (2 * source) & 3]
             }));
             let wrong_count = offsets.iter().flatten().filter(|&&offset_ms| offset_ms != 0).count();
-            if offsets[0].is_none() || wrong_count > committee.fault_tolerance().max(1) {
+            if offsets[0].is_none() || wrong_count > membership.committee.fault_tolerance().max(1) {
                 continue;
             }
             case_count += 1;
-            let has_quorum =
-                offsets[..member_count].iter().flatten().count() >= committee.quorum_size();
+            let has_quorum = offsets[..member_count].iter().flatten().count()
+                >= membership.committee.quorum_size();
             let right_count = offsets[..member_count].iter().filter(|&&it| it == Some(0)).count();
-            let mut fixture = Fixture::start(&committee, &offsets, 10);
+            let mut fixture = Fixture::start(&membership, &offsets, 10);
             assert!(fixture.contains_true_time(), "{offsets:?}");
-            assert!(fixture.is_exact() || right_count < committee.quorum_size(), "{offsets:?}");
+            assert!(
+                fixture.is_exact() || right_count < membership.committee.quorum_size(),
+                "{offsets:?}"
+            );
             assert!(!has_quorum || !fixture.clock.is_timestamp_provisional(fixture.now));
             assert!(fixture.clock.is_synchronized(fixture.now) || !has_quorum || member_count < 4);
             fixture.advance_time(START_TIMEOUT_MS);
@@ -119,14 +122,14 @@ fn interval_is_right_for_all_outages_and_tolerated_wrong_clocks() {
 
 #[test]
 fn interval_of_300_members_is_exact_with_99_false_answers() {
-    let (committee, rng) = (TestNetwork::new(300, 0).committee, &mut StdRng::seed_from_u64(1));
+    let (membership, rng) = (TestNetwork::new(300, 0).membership, &mut StdRng::seed_from_u64(1));
     for _ in 0..300 {
         let false_offsets = [[FAST_MS; 2], [SLOW_MS; 2], [i64::MIN, i64::MAX]];
         let false_offsets = *false_offsets.choose(rng).unwrap();
         let mut offsets = vec![Some(0); rng.random_range(101..=202)];
         offsets.extend((0..99).map(|_| false_offsets.choose(rng).copied()));
         offsets.resize(301, None);
-        let mut fixture = Fixture::start(&committee, &offsets, rng.random_range(1..=400));
+        let mut fixture = Fixture::start(&membership, &offsets, rng.random_range(1..=400));
         assert!(fixture.contains_true_time());
         fixture.advance_time(START_TIMEOUT_MS);
         assert!(fixture.is_exact(), "{offsets:?}");
@@ -135,10 +138,10 @@ fn interval_of_300_members_is_exact_with_99_false_answers() {
 
 #[test]
 fn delayed_answers_widen_the_interval_until_the_retry() {
-    let committee = TestNetwork::new(4, 0).committee;
+    let membership = TestNetwork::new(4, 0).membership;
     for (delay_ms, own_offset_ms) in [(3_000, 0), (30_000, SLOW_MS), (3_600_000, FAST_MS)] {
         let offsets = [own_offset_ms, 0, 0, 0, 0].map(Some);
-        let mut fixture = Fixture::start(&committee, &offsets, delay_ms);
+        let mut fixture = Fixture::start(&membership, &offsets, delay_ms);
         assert!(fixture.contains_true_time() && !fixture.is_exact(), "{delay_ms}");
         fixture.run_for(MIN_RETRY_DELAY_MS, 5);
         assert!(fixture.is_exact(), "{delay_ms}");
@@ -157,7 +160,7 @@ fn two_wrong_clocks_that_answer_first_decide_nothing() {
 fn repeated_and_unrequested_answers_are_ignored() {
     let mut fixture = Fixture::from_offsets(&[Some(0); 5]);
     for query_ms in [0, fixture.now.monotonic_ms + 1, u64::MAX] {
-        for source in (1..5).map(MemberId) {
+        for source in (1..5).map(AccountId) {
             fixture.clock.handle_answer(
                 fixture.now,
                 source,
@@ -202,9 +205,9 @@ fn step_of_the_system_clock_discards_the_answers_from_before_a_hidden_pause() {
 
 #[test]
 fn member_of_300_sends_five_queries_per_second_and_at_most_15_without_answers() {
-    let committee = TestNetwork::new(300, 0).committee;
+    let membership = TestNetwork::new(300, 0).membership;
     for (source_count, max_rate) in [(301, 5), (200, 5), (0, 15)] {
-        let mut fixture = Fixture::start(&committee, &[Some(0)], 10);
+        let mut fixture = Fixture::start(&membership, &[Some(0)], 10);
         fixture.run_for(QUERY_INTERVAL_MS, source_count);
         let query_count = fixture.run_for(600_000, source_count);
         assert!(query_count <= 600 * max_rate, "{query_count} queries for {source_count} sources");

@@ -8,7 +8,7 @@ const LARGE_PAYMENT_COUNT: usize = 4_900;
 
 impl Fixture {
     /// Opens the chain of `payer`, locks two batches of `payment_count` payments of 1, and closes it.
-    fn close_with_locks(&mut self, payer: MemberId, payment_count: usize) {
+    fn close_with_locks(&mut self, payer: AccountId, payment_count: usize) {
         self.network.pay(&mut self.state.cut, payer, &[]);
         let mut cut = self.state.cut.clone();
         let payments = vec![(PAYEE, 1); payment_count];
@@ -18,7 +18,7 @@ impl Fixture {
     }
 
     /// Shows only the ledger a certified batch of `payments` after the head of `payer`.
-    fn submit_hidden_batch(&mut self, payer: MemberId, payments: &[(MemberId, u64)]) {
+    fn submit_hidden_batch(&mut self, payer: AccountId, payments: &[(AccountId, u64)]) {
         let mut cut = self.state.cut.clone();
         self.network.pay(&mut cut, payer, payments);
         let entries = Vec::from_iter(cut.get_entry(payer));
@@ -29,7 +29,7 @@ impl Fixture {
         self.watchers[0].find_stall(self.ledger.view(), STALL_BLOCK_COUNT)
     }
 
-    fn count_candidates(&self, payer: MemberId) -> usize {
+    fn count_candidates(&self, payer: AccountId) -> usize {
         self.ledger.view().get_account(payer).seal.as_ref().unwrap().candidates.len()
     }
 }
@@ -37,7 +37,7 @@ impl Fixture {
 #[test]
 fn locks_that_an_accepted_skip_has_decided_displace_no_other() {
     let mut fixture = Fixture::new(40, [(1, 0)]);
-    for accomplice in (2..14).map(MemberId) {
+    for accomplice in (2..14).map(AccountId) {
         fixture.close_with_locks(accomplice, 1);
         fixture.submit_hidden_batch(accomplice, &[]);
     }
@@ -49,7 +49,7 @@ fn locks_that_an_accepted_skip_has_decided_displace_no_other() {
 
 #[test]
 fn large_locks_delay_no_small_one_and_all_arrive() {
-    let (mut fixture, accomplices) = (Fixture::new(200, [(1, 0)]), (2..12).map(MemberId));
+    let (mut fixture, accomplices) = (Fixture::new(200, [(1, 0)]), (2..12).map(AccountId));
     accomplices.clone().for_each(|payer| fixture.close_with_locks(payer, LARGE_PAYMENT_COUNT));
     fixture.run_blocks(2);
     fixture.close_with_locks(PAYER, 1);
@@ -82,7 +82,7 @@ fn accepted_head_that_conflicts_with_a_lock_is_challenged() {
     fixture.send_payment(1);
     let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
     fixture.state.locks.insert(PAYER, vec![Arc::new(lock)]);
-    fixture.submit_hidden_batch(PAYER, &[(MemberId(2), 50)]);
+    fixture.submit_hidden_batch(PAYER, &[(AccountId(2), 50)]);
     fixture.is_losing_submissions = true;
     fixture.run_blocks(STALL_BLOCK_COUNT + 2);
     assert_eq!(fixture.find_stall(), Some(SettlementStall::MissingProof(2)));
@@ -94,7 +94,7 @@ fn accepted_head_that_conflicts_with_a_lock_is_challenged() {
 #[test]
 fn payment_that_a_seal_omitted_stops_only_the_payments_that_it_funds() {
     let mut fixture = Fixture::new(5, [(4, 0)]);
-    let [second_payee, unrelated_payer, last_payee] = [2, 3, 4].map(MemberId);
+    let [second_payee, unrelated_payer, last_payee] = [2, 3, 4].map(AccountId);
     fixture.send_payment(600);
     fixture.network.pay(&mut fixture.state.cut, PAYEE, &[(second_payee, DEPOSIT + 100)]);
     fixture.network.pay(&mut fixture.state.cut, second_payee, &[(unrelated_payer, DEPOSIT + 1)]);
@@ -108,7 +108,7 @@ fn payment_that_a_seal_omitted_stops_only_the_payments_that_it_funds() {
     let outflows = fixture.ledger.view().accounts.iter().map(|account| account.accepted_outflow);
     assert_eq!((Vec::from_iter(outflows), fixture.submission_count), (vec![0, 0, 0, 5, 0], 1));
     let payers = MemberSet::from_iter([PAYER, PAYEE, second_payee]);
-    let expected = SettlementStall::from_unsettleable_payers(&fixture.network.committee, &payers);
+    let expected = SettlementStall::from_unsettleable_payers(&fixture.network.membership, &payers);
     assert_eq!(fixture.find_stall(), expected);
 }
 
@@ -123,7 +123,7 @@ fn node_that_was_down_when_the_interval_started_settles_it() {
         fixture.send_payment(2);
         fixture.state.observed_time_ms = 8 * BLOCK_MS;
         fixture.run_blocks(restart_height - checkpoint_height);
-        fixture.watchers.push(Watcher::new(fixture.network.committee.clone(), PAYEE, 0));
+        fixture.watchers.push(Watcher::new(fixture.network.membership.clone(), PAYEE, 0));
         fixture.run_blocks(2);
         assert_eq!(fixture.get_accepted_outflow(), 3, "checkpoint_height {checkpoint_height}");
     }

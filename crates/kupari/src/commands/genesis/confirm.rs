@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kupari_files::{read_json, read_key_file, rewrite_json};
-use kupari_types::{Committee, Genesis};
+use kupari_types::{Genesis, Membership};
 
 use super::summary::{create_json_summary, format_summary};
 use crate::prompt::ask_confirmation;
@@ -28,7 +28,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let genesis_name = args.genesis.display();
     let mut genesis: Genesis = read_json(&args.genesis)?;
-    Committee::from_unconfirmed(genesis.clone())
+    Membership::from_unconfirmed(genesis.clone())
         .with_context(|| format!("invalid genesis file {genesis_name}"))?;
     ensure!(
         !genesis.is_legacy(),

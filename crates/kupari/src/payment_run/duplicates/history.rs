@@ -10,18 +10,18 @@ use kupari_client::api::{
 };
 use kupari_node::clock::{read_unix_time_ms, to_unix_ms};
 use kupari_node::reports::{FingerprintMap, PaymentFields, Probe};
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use crate::payment_run::Row;
 use crate::payment_run::submit::compute_chunk_row_count;
 
 /// Numbers the payees of a file. The rule only compares those numbers with each other.
-pub struct PayeeNumbers<'a>(HashMap<&'a str, MemberId>);
+pub struct PayeeNumbers<'a>(HashMap<&'a str, AccountId>);
 
 impl<'a> PayeeNumbers<'a> {
     pub fn new(rows: &'a [Row]) -> Self {
         let names = BTreeSet::from_iter(rows.iter().map(|row| &*row.payment.payee));
-        Self(names.into_iter().zip((0..).map(MemberId)).collect())
+        Self(names.into_iter().zip((0..).map(AccountId::from)).collect())
     }
 
     /// `payment` must have the payee of one of the rows.

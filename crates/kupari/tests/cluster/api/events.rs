@@ -104,10 +104,10 @@ async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disk
         (balance_change, std::mem::take(&mut needs_resubmission))
     };
     // The ledger keeps no ids, so these withdrawals return as one range.
-    let ledger = cluster.committee().ledger_payee().0;
+    let ledger = cluster.membership().config.ledger_payee().0;
     for (id, payer, payee, amount) in [("a", 0, ledger, 1), ("b", 0, ledger, 20), ("c", 2, 0, 300)]
     {
-        cluster.pay(id, payer, payee, amount).await;
+        cluster.pay(id, payer, payee as u16, amount).await;
     }
     assert_eq!(read_until("payment.received").await, (279, false));
 

@@ -117,12 +117,12 @@ async fn receipt_verifies_offline_and_only_its_two_parties_serve_it() {
     cluster.create_node_client(FIRST_NODE).submit_payments(&payments, LONG_WAIT).await.unwrap();
     wait_until("the payee has both", async || cluster.list_received(1).await.get(1).cloned()).await;
 
-    let mut verifier = CertificateVerifier::new(cluster.committee().clone(), 1);
+    let mut verifier = CertificateVerifier::new(cluster.membership().clone(), 1);
     for node in [cluster.list_member_nodes(0), cluster.list_member_nodes(1)].concat() {
         let receipt = cluster.create_node_client(node).get_receipt("member-0", 3).await.unwrap();
         let fields = (&*receipt.payee, receipt.amount_minor, receipt.reference.as_deref());
         assert_eq!(fields, ("member-1", 7, Some("invoice c")));
-        receipt.decode_proof(cluster.committee()).unwrap().verify(&mut verifier).unwrap();
+        receipt.decode_proof(cluster.membership()).unwrap().verify(&mut verifier).unwrap();
     }
 
     let payee = &cluster.create_client(1).nodes()[0].clone();
@@ -132,9 +132,9 @@ async fn receipt_verifies_offline_and_only_its_two_parties_serve_it() {
     let edited = ReceiptDocument { amount_minor: 700, ..receipt.clone() };
     let expected = (ErrorCode::InvalidReceipt, "amount_minor".to_owned());
     assert_eq!(expect_problem(payee.import_receipt(&edited).await), expected);
-    let mut proof = receipt.decode_proof(cluster.committee()).unwrap();
+    let mut proof = receipt.decode_proof(cluster.membership()).unwrap();
     proof.certified.header.index += 1;
-    let uncertified = ReceiptDocument::new(cluster.committee(), &proof, 3).unwrap();
+    let uncertified = ReceiptDocument::new(cluster.membership(), &proof, 3).unwrap();
     let expected = (ErrorCode::InvalidReceipt, "proof".to_owned());
     assert_eq!(expect_problem(payee.import_receipt(&uncertified).await), expected);
     assert_eq!(cluster.list_received(1).await.len(), 2);

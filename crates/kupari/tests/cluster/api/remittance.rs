@@ -103,7 +103,7 @@ async fn texts_reach_only_the_payee_and_metadata_reaches_nobody() {
     }
     let mut receipt = payee.call(|node| node.get_receipt("member-0", 1)).await.unwrap();
     assert_eq!(receipt.details.take().as_ref(), Some(&details));
-    assert!(receipt.decode_proof(cluster.committee()).is_err());
+    assert!(receipt.decode_proof(cluster.membership()).is_err());
 
     for member in 0..4 {
         let nodes = cluster.list_member_nodes(member);

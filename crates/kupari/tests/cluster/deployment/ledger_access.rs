@@ -5,14 +5,14 @@ use kupari_files::read_key_file;
 use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Committee, Cut, Digest, MemberId};
+use kupari_types::{AccountId, Cut, Digest, Membership};
 
 use super::*;
 use crate::harness::TIMEOUT;
 
 impl Deployment {
-    fn load_committee(&self) -> std::sync::Arc<Committee> {
-        Committee::new(read_json(&self.get_path("acme/genesis.json")).unwrap()).unwrap().into()
+    fn load_membership(&self) -> std::sync::Arc<Membership> {
+        Membership::new(read_json(&self.get_path("acme/genesis.json")).unwrap()).unwrap().into()
     }
 
     async fn read_accounts(&self, options: &str) -> AccountList {
@@ -72,19 +72,19 @@ async fn members_read_over_tls_and_an_outsider_can_only_submit_a_fraud_proof() {
         assert_eq!(response.unwrap().status(), 401, "{path}");
     }
     let url = format!("https://127.0.0.1:{port}");
-    let foreign_client = LedgerClient::new(&url, TestNetwork::new(2, 0).committee).unwrap();
+    let foreign_client = LedgerClient::new(&url, TestNetwork::new(2, 0).membership).unwrap();
     assert!(matches!(foreign_client.get_height(1).await, Err(LedgerError::Transport(_))));
 
-    let committee = deployment.load_committee();
+    let membership = deployment.load_membership();
     let keys = std::sync::Arc::new(read_key_file(&deployment.get_path("acme/member.key")).unwrap());
     let network =
-        TestNetwork { committee: committee.clone(), keys: vec![keys.clone()], ledger_keys: keys };
+        TestNetwork { membership: membership.clone(), keys: vec![keys.clone()], ledger_keys: keys };
     let headers = [1, 2].map(|amount| {
-        let payments = [(MemberId(1), amount)];
-        network.create_batch(&Cut::new(&committee), MemberId(0), &payments).signed().clone()
+        let payments = [(AccountId(1), amount)];
+        network.create_batch(&Cut::new(&membership), AccountId(0), &payments).signed().clone()
     });
     let proof = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(headers.into()));
-    let outsider = LedgerClient::new(&url, committee).unwrap();
+    let outsider = LedgerClient::new(&url, membership).unwrap();
     assert!(matches!(outsider.get_view().await, Err(LedgerError::Refused(_))));
     outsider.execute_transaction(Sender::Outsider, &proof, TIMEOUT).await.unwrap();
     let accounts = deployment.read_accounts("--config borealis/node-0.toml").await;

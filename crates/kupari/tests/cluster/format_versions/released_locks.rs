@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kupari_types::MemberId;
+use kupari_types::AccountId;
 
 use super::released_devnet::extract_devnet;
 use crate::harness::{Cluster, TIMEOUT, wait_until};
@@ -16,7 +16,8 @@ const FORGOTTEN_AMOUNT: u128 = 900_000;
 async fn wait_for_forgotten_payment(cluster: &Cluster) {
     let is_paid = async || {
         let view = cluster.ledger().get_view().await.ok()?;
-        (view.get_account(MemberId(PAYEE)).settled == DEPOSIT + FORGOTTEN_AMOUNT).then_some(())
+        (view.get_account(AccountId(PAYEE.into())).settled == DEPOSIT + FORGOTTEN_AMOUNT)
+            .then_some(())
     };
     wait_until("the forgotten payment has settled", is_paid).await;
 }

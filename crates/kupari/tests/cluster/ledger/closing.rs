@@ -38,7 +38,7 @@ async fn hide_payment_and_close(cluster: &Cluster) -> HiddenPayment {
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     let find_lock = |member| {
         let state = read_state(cluster, NodeId::new(member, 0));
-        let batch = state.get_lock(MemberId(BYZANTINE))?.clone();
+        let batch = state.get_lock(AccountId(BYZANTINE.into()))?.clone();
         (batch.header().outflow > HIDDEN_AMOUNT.into()).then(|| (state.cut().clone(), batch))
     };
     let probe = async || ENDORSERS.into_iter().map(find_lock).collect::<Option<Vec<_>>>()?.pop();
@@ -46,7 +46,7 @@ async fn hide_payment_and_close(cluster: &Cluster) -> HiddenPayment {
     kill_members(cluster, [BYZANTINE]);
     // BLS is deterministic, so an endorser's key gives the endorsement that its lock permits.
     let signers: Vec<_> =
-        [BYZANTINE, ACCOMPLICE].into_iter().chain(ENDORSERS).map(MemberId).collect();
+        [BYZANTINE, ACCOMPLICE].into_iter().chain(ENDORSERS).map(AccountId::from).collect();
     let head = load_network(cluster).certify(&batch, &signers);
     cluster.restart(&kill_members(cluster, ENDORSERS)).await.unwrap();
     execute_transaction(cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
@@ -56,9 +56,9 @@ async fn hide_payment_and_close(cluster: &Cluster) -> HiddenPayment {
 async fn assert_payee_is_paid(cluster: &Cluster) {
     wait_for_settled_balance(cluster, PAYEE, PAYEE_BALANCE).await;
     let view = cluster.ledger().get_view().await.unwrap();
-    let account = view.get_account(MemberId(BYZANTINE));
+    let account = view.get_account(AccountId(BYZANTINE.into()));
     assert_eq!((account.withdrawn, account.settled), (RELEASABLE.into(), 0));
-    assert_eq!(view.get_account(MemberId(ACCOMPLICE)).settled, DEPOSIT.into());
+    assert_eq!(view.get_account(AccountId(ACCOMPLICE.into())).settled, DEPOSIT.into());
 }
 
 #[tokio::test]
@@ -66,11 +66,11 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
     let cluster = Cluster::start_with(&create_closing_options(7)).await;
     let hidden = hide_payment_and_close(&cluster).await;
     let header = hidden.batch.header();
-    let empty_cut = Cut::new(cluster.committee());
+    let empty_cut = Cut::new(cluster.membership());
     let moved = load_network(&cluster).create_batch(
         &empty_cut,
         header.payer,
-        &[(MemberId(ACCOMPLICE), EARLIER_AMOUNT + 1)],
+        &[(AccountId(ACCOMPLICE.into()), EARLIER_AMOUNT + 1)],
     );
     let Header { totals_digest, outflow, .. } = *moved.header();
     let false_locks = [
@@ -89,9 +89,12 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
     // The payee returns after the window, with the receipt that the Byzantine member showed it.
     let returning = [PAYEE, BYSTANDER].map(|member| cluster.list_member_nodes(member)).concat();
     cluster.restart_and_wait(&returning).await;
-    let receipt =
-        Receipt::new(hidden.head.as_ref().clone(), hidden.batch.payments(), MemberId(PAYEE));
-    let document = ReceiptDocument::new(cluster.committee(), &receipt, header.first_sequence);
+    let receipt = Receipt::new(
+        hidden.head.as_ref().clone(),
+        hidden.batch.payments(),
+        AccountId(PAYEE.into()),
+    );
+    let document = ReceiptDocument::new(cluster.membership(), &receipt, header.first_sequence);
     let path = cluster.directory().join("receipt.json");
     kupari_files::write_json(&path, &document.unwrap()).unwrap();
     run_json_as_member(&cluster, PAYEE, &["receipt", "import", path.to_str().unwrap()]).await;

@@ -34,8 +34,8 @@ async fn store_evidence() -> Cluster {
 /// Returns whether the Byzantine member is slashed, and the witness's reward.
 async fn get_verdict(cluster: &Cluster) -> (bool, u128) {
     let view = cluster.ledger().get_view().await.unwrap();
-    let reward = view.get_account(MemberId(WITNESS.member)).rewarded;
-    (view.get_account(MemberId(BYZANTINE)).is_slashed, reward)
+    let reward = view.get_account(AccountId(WITNESS.member.into())).rewarded;
+    (view.get_account(AccountId(BYZANTINE.into())).is_slashed, reward)
 }
 
 #[tokio::test]
@@ -82,7 +82,7 @@ async fn export_replaces_no_other_file_and_keeps_earlier_proofs() {
 async fn stopped_node_challenges_with_stored_evidence_and_is_rewarded_once() {
     let cluster = store_evidence().await;
     let config = get_config_file(&cluster, WITNESS);
-    let bond = cluster.committee().genesis().members[usize::from(BYZANTINE)].bond_minor;
+    let bond = cluster.membership().config.genesis().members[usize::from(BYZANTINE)].bond_minor;
     for _ in 0..2 {
         let report = run_json_command(&["challenge", "--config", &config]).await;
         assert_eq!(report["slashed"][0], "member-3");
@@ -116,10 +116,10 @@ async fn stopped_node_challenges_with_stored_evidence_and_is_rewarded_once() {
 /// The test signs two conflicting headers with a copy of the key of a member whose nodes run.
 #[tokio::test]
 async fn slashed_member_gets_an_event_and_a_statement_line() {
-    let (cluster, member) = (Cluster::start(4).await, MemberId(BYZANTINE));
-    let (network, cut) = (load_network(&cluster), Cut::new(cluster.committee()));
+    let (cluster, member) = (Cluster::start(4).await, AccountId(BYZANTINE.into()));
+    let (network, cut) = (load_network(&cluster), Cut::new(cluster.membership()));
     let headers = [1, 2].map(|amount| {
-        network.create_batch(&cut, member, &[(MemberId(0), amount)]).signed().clone()
+        network.create_batch(&cut, member, &[(AccountId(0), amount)]).signed().clone()
     });
     let transaction = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(Box::new(headers)));
     cluster.ledger().submit_transaction(Sender::Outsider, &transaction).await.unwrap();
@@ -134,7 +134,9 @@ async fn slashed_member_gets_an_event_and_a_statement_line() {
         })
     };
     let number = wait_until("the penalty has a statement", find_statement_number).await;
-    let bond = u128::from(cluster.committee().genesis().members[usize::from(BYZANTINE)].bond_minor);
+    let bond = u128::from(
+        cluster.membership().config.genesis().members[usize::from(BYZANTINE)].bond_minor,
+    );
     let penalties =
         read_feed(&client, None).await.into_iter().filter_map(|event| match event.data {
             EventData::Slashed(change) => Some((change.amount_minor, change.total_minor)),
@@ -167,14 +169,14 @@ async fn imported_receipt_saves_a_payment_whose_certificate_no_node_has() {
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     let probe = async || {
         let state = read_state(&cluster, NodeId::new(payee, 0));
-        state.get_lock(MemberId(payer)).filter(|lock| !lock.header().is_skip()).cloned()
+        state.get_lock(AccountId(payer.into())).filter(|lock| !lock.header().is_skip()).cloned()
     };
     let batch = wait_until("the payee has locked the payment", probe).await;
     kill_members(&cluster, [payer]);
-    let head = load_network(&cluster).certify(&batch, &[payer, payee, 2].map(MemberId));
-    let receipt = Receipt::new(head.as_ref().clone(), batch.payments(), MemberId(payee));
+    let head = load_network(&cluster).certify(&batch, &[payer, payee, 2].map(AccountId::from));
+    let receipt = Receipt::new(head.as_ref().clone(), batch.payments(), AccountId(payee.into()));
     let document =
-        ReceiptDocument::new(cluster.committee(), &receipt, batch.header().first_sequence);
+        ReceiptDocument::new(cluster.membership(), &receipt, batch.header().first_sequence);
     let path = cluster.directory().join("receipt.json");
     kupari_files::write_json(&path, &document.unwrap()).unwrap();
     let client = cluster.create_client(payee);

@@ -50,17 +50,18 @@ async fn run_against_mock(
 async fn command_rejects_a_forged_outcome_a_replayed_outcome_and_a_replayed_view() {
     const DEPOSIT_COMMAND: &str = "deposit --amount 5 --id second";
     let cluster = Cluster::start(4).await;
-    let (committee, keys) = (cluster.committee().clone(), Arc::new(cluster.read_keys(0).unwrap()));
+    let (membership, keys) =
+        (cluster.membership().clone(), Arc::new(cluster.read_keys(0).unwrap()));
     let deposit = Transaction::Deposit { id: Default::default(), amount: 5 };
-    let sender = Sender::Member(MemberId(0), keys.as_ref());
+    let sender = Sender::Member(AccountId(0), keys.as_ref());
     let id = cluster.ledger().submit_transaction(sender, &deposit).await.unwrap().id;
     let applied = fetch_bytes(&cluster, &format!("transactions/{id}?wait_ms=60000")).await;
 
     let forge_outcome = move |transaction: SignedTransaction| {
-        let id = transaction.compute_id(&committee);
+        let id = transaction.compute_id(&membership);
         let status = TransactionStatus { id, outcome: Outcome::Applied { height: 1 } };
         let signer: &dyn Signer = keys.as_ref();
-        encode(&LedgerSigned::sign(&committee, signer, StatusAnswer { requested_id: id, status }))
+        encode(&LedgerSigned::sign(&membership, signer, StatusAnswer { requested_id: id, status }))
     };
     let error = run_against_mock(&cluster, DEPOSIT_COMMAND, forge_outcome).await;
     assert!(error.contains("signature is not valid"), "{error}");
@@ -83,7 +84,7 @@ async fn client_rejects_the_settlements_of_a_query_with_a_lower_limit() {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let router = Router::new().route("/v1/settlements", get(answer));
     tokio::spawn(axum::serve(listener, router).into_future());
-    let client = LedgerClient::new(&url, cluster.committee().clone()).unwrap();
+    let client = LedgerClient::new(&url, cluster.membership().clone()).unwrap();
     let query = SettlementQuery { last: 2, limit: 1, ..SettlementQuery::default() };
     assert_eq!(client.list_settlements(&query).await.unwrap()[0].block.number, 2);
     let result = client.list_settlements(&SettlementQuery { limit: 2, ..query }).await;

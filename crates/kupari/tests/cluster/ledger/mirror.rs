@@ -127,7 +127,7 @@ async fn ledger_without_its_mirror_publishes_no_block_and_signs_no_height() {
     cluster.kill_role(Mirror).unwrap();
     let (keys, deposit) =
         (cluster.read_keys(0).unwrap(), Transaction::Deposit { id: Digest([2; 32]), amount: 1 });
-    let sender = Sender::Member(MemberId(0), &keys);
+    let sender = Sender::Member(AccountId(0), &keys);
     let execution = cluster.ledger().execute_transaction(sender, &deposit, Duration::from_secs(1));
     assert!(execution.await.is_err());
     let height = cluster.ledger().get_accounts().await.unwrap().height;

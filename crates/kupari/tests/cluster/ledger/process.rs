@@ -35,13 +35,13 @@ async fn kill_at_any_moment_loses_no_published_block_and_repeats_no_transaction(
             cluster.restart_ledger().await.unwrap();
             assert!(cluster.ledger().get_view().await.unwrap().height >= published.height);
             if let Ok(block) = cluster.ledger().get_block(published.height).await {
-                assert_eq!(block.compute_digest(cluster.committee()), published.block_digest);
+                assert_eq!(block.compute_digest(cluster.membership()), published.block_digest);
             }
         }
         is_finished.set(true);
     };
     let submit_repeatedly = async {
-        let (mut cut, mut count) = (Cut::new(cluster.committee()), 0u64);
+        let (mut cut, mut count) = (Cut::new(cluster.membership()), 0u64);
         while !is_finished.get() {
             count += 1;
             let mut id = Digest::default();
@@ -49,7 +49,7 @@ async fn kill_at_any_moment_loses_no_published_block_and_repeats_no_transaction(
             execute_transaction(&cluster, 2, &Transaction::Deposit { id, amount: 1 })
                 .await
                 .unwrap();
-            network.pay(&mut cut, MemberId(0), &[(MemberId(1), 1)]);
+            network.pay(&mut cut, AccountId(0), &[(AccountId(1), 1)]);
             execute_transaction(&cluster, 1, &create_checkpoint(&cluster, &cut)).await.unwrap();
         }
         count
@@ -115,15 +115,14 @@ async fn proxy_may_not_cache_the_latest_view() {
 #[tokio::test]
 async fn outsider_slashes_with_only_the_evidence_file() {
     let cluster = start_ledger(50).await;
-    let (network, cut) = (load_network(&cluster), Cut::new(cluster.committee()));
+    let (network, cut) = (load_network(&cluster), Cut::new(cluster.membership()));
     let path = cluster.directory().join("evidence.json");
     let run_challenge = async |amounts: [u64; 2]| {
         let headers = amounts.map(|amount| {
-            network.create_batch(&cut, MemberId(3), &[(MemberId(0), amount)]).signed().clone()
+            network.create_batch(&cut, AccountId(3), &[(AccountId(0), amount)]).signed().clone()
         });
         let proof = hex::encode(encode(&FraudProof::DoubleSpend(Box::new(headers))));
-        let evidence =
-            serde_json::json!({"network_id": network.committee.network_id(), "proofs": [proof]});
+        let evidence = serde_json::json!({"network_id": network.membership.config.network_id(), "proofs": [proof]});
         kupari_files::write_json(&path, &evidence).unwrap();
         let (evidence, genesis) =
             (path.to_str().unwrap(), cluster.genesis_file().to_str().unwrap());

@@ -18,7 +18,7 @@ async fn wait_for_lock(
 ) -> u64 {
     let probe = async || {
         let state = read_state(cluster, NodeId::new(holder, 0));
-        let header = state.get_lock(MemberId(payer))?.header();
+        let header = state.get_lock(AccountId(payer.into()))?.header();
         is_expected(header).then_some(header.index)
     };
     wait_until(&format!("member {holder} holds the lock"), probe).await
@@ -71,7 +71,7 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
         cluster.partition_members(&[&[member], &[other, 2, 3, 4, 5]]);
         wait_for_connections(&cluster, member, 2).await;
         let answers = byzantine.collect_answers(vec![first.clone()], &[member]).await.unwrap();
-        assert!(answers.certificate.signers.contains(MemberId(member)));
+        assert!(answers.certificate.signers.contains(AccountId(member.into())));
         let nodes = cluster.list_member_nodes(member);
         cluster.wipe(&nodes).unwrap();
         cluster.heal().unwrap();
@@ -89,7 +89,7 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
     assert_eq!(answers.certificate.signers.len(), 3);
     let answers = byzantine.collect_answers(vec![second], &[0, 1, 4, 5]).await.unwrap();
     assert_eq!(answers.objections.into_keys().collect::<Vec<_>>(), [0, 1]);
-    assert!(answers.certificate.verify(cluster.committee()).is_err());
+    assert!(answers.certificate.verify(cluster.membership()).is_err());
 }
 
 #[tokio::test]

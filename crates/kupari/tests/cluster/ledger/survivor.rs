@@ -64,7 +64,7 @@ async fn kill_others_under_load(
     };
     let mut sums = vec![0; cluster.member_count()];
     for payment in cluster.list_received(SURVIVOR).await {
-        sums[cluster.committee().find_member(&payment.payer).unwrap().index()] +=
+        sums[cluster.membership().registry.find_account(&payment.payer).unwrap().index()] +=
             payment.amount_minor;
     }
     (stale, sums)
@@ -72,10 +72,12 @@ async fn kill_others_under_load(
 
 /// Asserts that `cut` has every reported payment, and waits until it is the ledger's matured cut.
 async fn assert_settled(cluster: &Cluster, cut: &Cut, received_sums: &[u64]) {
-    for member in cluster.committee().members() {
-        assert!(cut.get_totals(member).get(MemberId(SURVIVOR)) >= received_sums[member.index()]);
+    for member in cluster.membership().registry.accounts() {
+        assert!(
+            cut.get_totals(member).get(AccountId(SURVIVOR.into())) >= received_sums[member.index()]
+        );
         let expected = u128::from(DEPOSIT) + cut.get_inflow(member) - cut.get_outflow(member);
-        wait_for_account(cluster, member.0, "settled", |account| {
+        wait_for_account(cluster, member.0 as u16, "settled", |account| {
             account.settled + account.released == expected
         })
         .await;
@@ -117,12 +119,12 @@ async fn attack_survivor(
     let start = std::time::Instant::now();
     let (stale, received_sums) = kill_others_under_load(cluster, load, min_duration).await;
     println!("killed the other members after {:?}", start.elapsed());
-    let byzantine = MemberId(BYZANTINE);
+    let byzantine = AccountId(BYZANTINE.into());
 
     let mut forged = stale.clone();
     let network = load_network(cluster);
-    let batch = network.create_batch(&stale, byzantine, &[(MemberId(3), DEPOSIT / 2)]);
-    forged.apply_batch(&batch, network.certify(&batch, &[byzantine, MemberId(3)]));
+    let batch = network.create_batch(&stale, byzantine, &[(AccountId(3), DEPOSIT / 2)]);
+    forged.apply_batch(&batch, network.certify(&batch, &[byzantine, AccountId(3)]));
     let result =
         execute_transaction(cluster, BYZANTINE, &create_checkpoint(cluster, &forged)).await;
     assert!(matches!(result, Err(LedgerError::Rejected { .. })), "{result:?}");
@@ -151,7 +153,7 @@ async fn attack_survivor(
     if let Some(lock) = state.get_lock(byzantine) {
         cut.apply_batch(lock, load_network(cluster).certify(lock, &[byzantine]));
     }
-    let payers = cluster.committee().members();
+    let payers = cluster.membership().registry.accounts();
     let sequence_count: u64 = payers.map(|payer| cut.get_next_sequence(payer) - 1).sum();
     println!("the survivor's cut has {sequence_count} sequence numbers");
     assert!(cut.get_outflow(byzantine) > stale.get_outflow(byzantine));
@@ -204,7 +206,7 @@ async fn close_keeps_the_saved_payments_of_a_member_while_every_node_is_down() {
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     let node = NodeId::new(0, 0);
     let probe = async || {
-        (read_state(&cluster, node).get_lock(MemberId(0))?.header().outflow == 650).then_some(())
+        (read_state(&cluster, node).get_lock(AccountId(0))?.header().outflow == 650).then_some(())
     };
     wait_until("the payer has locked its pending batch", probe).await;
     kill_members(&cluster, [0, 1]);

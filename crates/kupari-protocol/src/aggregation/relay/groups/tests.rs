@@ -10,7 +10,7 @@ const PAYLOAD_BYTES: usize = 42_000;
 /// Forms the groups of 300 members in a seeded order. Asserts that each member is in one group, and
 /// that no relay serves two groups or sends more than 160 shards.
 fn form_checked_groups(seed: u64, get_distance_ms: impl Fn(usize, usize) -> u32) -> Vec<Group> {
-    let mut members: Vec<_> = (0..MEMBER_COUNT as u16).map(MemberId).collect();
+    let mut members: Vec<_> = (0..MEMBER_COUNT as u32).map(AccountId).collect();
     members.shuffle(&mut StdRng::seed_from_u64(seed));
     let plan = Plan::new(MEMBER_COUNT, PAYLOAD_BYTES);
     let groups = form_groups(&plan, &members, |member, relay| {

@@ -5,12 +5,12 @@ use super::*;
 use crate::aggregation::topology::Topology;
 use crate::chain::fetch_queue::FetchReason;
 
-const AGGREGATOR: MemberId = MemberId(299);
-const NEAR_COUNT: u16 = 100;
+const AGGREGATOR: AccountId = AccountId(299);
+const NEAR_COUNT: u32 = 100;
 
 struct Request {
     sent_ms: u64,
-    peer: MemberId,
+    peer: AccountId,
     scope: CutScope,
 }
 
@@ -22,7 +22,7 @@ fn run_member(
     duration_ms: u64,
     mut get_answer_ms: impl FnMut(&Request) -> u64,
 ) -> Vec<Request> {
-    let (mut topology, peers) = (Topology::new(300), Vec::from_iter((1..300).map(MemberId)));
+    let (mut topology, peers) = (Topology::new(300), Vec::from_iter((1..300).map(AccountId)));
     peers
         .iter()
         .for_each(|&peer| topology.set_round_trip(peer, if peer.0 < NEAR_COUNT { 2 } else { 80 }));
@@ -34,7 +34,7 @@ fn run_member(
         }
         claims.push_front(AGGREGATOR, FetchReason::Unknown);
         // These claims are false, and their peers never answer a small request.
-        (100..199).for_each(|peer| claims.push(MemberId(peer), FetchReason::Unknown));
+        (100..199).for_each(|peer| claims.push(AccountId(peer), FetchReason::Unknown));
         while let Some((peer, scope)) =
             scheduler.poll_request(now_ms, &mut claims, &sources, &mut rng)
         {
@@ -55,7 +55,7 @@ fn first_request_is_near_and_a_growing_share_goes_further_despite_false_claims()
         |seed| run_member(&mut RequestScheduler::default(), seed, 3_000, |sent| sent.sent_ms + 10);
     let members: Vec<_> = (0..100).map(run_seed).collect();
     assert!(members.iter().all(|requests| requests.len() == 30));
-    let count_requests = |attempts: std::ops::Range<usize>, first_peer: u16| {
+    let count_requests = |attempts: std::ops::Range<usize>, first_peer: u32| {
         let requests = members.iter().flat_map(|requests| &requests[attempts.clone()]);
         requests.filter(|request| request.peer.0 >= first_peer).count()
     };

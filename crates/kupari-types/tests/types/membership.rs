@@ -2,7 +2,7 @@
 
 use kupari_types::crypto::{Endorsement, Signature, Verifier};
 use kupari_types::{
-    Committee, Digest, Genesis, GenesisError, MAX_MEMBER_COUNT, MemberId, MemberSet,
+    AccountId, Digest, Genesis, GenesisError, MAX_MEMBER_COUNT, MemberSet, Membership,
 };
 
 use crate::fixture::create_network;
@@ -10,7 +10,7 @@ use crate::fixture::create_network;
 struct RejectingVerifier;
 
 impl Verifier for RejectingVerifier {
-    fn verify_signatures(&self, _: &[(MemberId, Digest, Signature)]) -> bool {
+    fn verify_signatures(&self, _: &[(AccountId, Digest, Signature)]) -> bool {
         false
     }
 
@@ -23,7 +23,7 @@ impl Verifier for RejectingVerifier {
     }
 }
 
-fn create_committee(template: &Genesis, member_count: usize) -> Result<Committee, GenesisError> {
+fn create_membership(template: &Genesis, member_count: usize) -> Result<Membership, GenesisError> {
     let create_member = |index: usize| {
         let mut member = template.members[0].clone();
         member.name = format!("member-{index}");
@@ -32,15 +32,15 @@ fn create_committee(template: &Genesis, member_count: usize) -> Result<Committee
         member
     };
     let members = (0..member_count).map(create_member).collect();
-    Committee::with_verifier(Genesis { members, ..template.clone() }, Box::new(RejectingVerifier))
+    Membership::with_verifier(Genesis { members, ..template.clone() }, Box::new(RejectingVerifier))
 }
 
 #[test]
 fn quorum_is_the_smallest_safe_size_and_survives_f_failures() {
     let network = create_network();
     for n in 1..=MAX_MEMBER_COUNT {
-        let committee = create_committee(network.committee.genesis(), n).unwrap();
-        let (f, q) = (committee.fault_tolerance(), committee.quorum_size());
+        let membership = create_membership(network.membership.config.genesis(), n).unwrap();
+        let (f, q) = (membership.committee.fault_tolerance(), membership.committee.quorum_size());
         assert!(3 * f < n && n <= 3 * (f + 1), "f = {f} is not maximal for n = {n}");
         assert!(2 * q > n + f, "two quorums of {q} share no honest member for n = {n}");
         assert!(2 * (q - 1) <= n + f, "q = {q} is not minimal for n = {n}");
@@ -50,17 +50,20 @@ fn quorum_is_the_smallest_safe_size_and_survives_f_failures() {
 
 #[test]
 fn quorum_of_300_members_is_200() {
-    let committee = create_committee(create_network().committee.genesis(), 300).unwrap();
-    assert_eq!((committee.fault_tolerance(), committee.quorum_size()), (99, 200));
+    let membership = create_membership(create_network().membership.config.genesis(), 300).unwrap();
+    assert_eq!(
+        (membership.committee.fault_tolerance(), membership.committee.quorum_size()),
+        (99, 200)
+    );
 }
 
 #[test]
 fn genesis_rejects_each_invalid_field() {
-    let genesis = create_network().committee.genesis().clone();
+    let genesis = create_network().membership.config.genesis().clone();
     let get_error = |modify: fn(&mut Genesis)| {
         let mut genesis = genesis.clone();
         modify(&mut genesis);
-        Committee::new(genesis).err()
+        Membership::new(genesis).err()
     };
     let duplicate = |name: &str| Some(GenesisError::Duplicate { member: name.to_owned() });
     let invalid_name = |name: &str| Some(GenesisError::InvalidName(name.to_owned()));
@@ -103,7 +106,7 @@ fn genesis_rejects_each_invalid_field() {
     };
     assert_eq!(get_error(copy_endorsement_key), duplicate("member-1"));
     assert_eq!(
-        create_committee(&genesis, MAX_MEMBER_COUNT + 1).err(),
+        create_membership(&genesis, MAX_MEMBER_COUNT + 1).err(),
         Some(GenesisError::MemberCount(MAX_MEMBER_COUNT + 1))
     );
 }
