@@ -158,7 +158,7 @@ impl Contract {
             // A block that a restore has missed may have ended this seal, and any single member may
             // have saved its payments.
             let required_count = match self.state.lineage.has_restore_at(seal.start_height + 1) {
-                true => membership.registry.account_count(),
+                true => membership.committee.member_count(),
                 false => membership.committee.quorum_size(),
             };
             if seal.reporters.len() >= required_count

@@ -112,7 +112,7 @@ async fn collect_status(api: &Api) -> Status {
         checks,
         warnings,
         settlement_stall,
-        member_count: membership.registry.account_count(),
+        member_count: membership.committee.member_count(),
         quorum_size: membership.committee.quorum_size(),
         max_safe_outage_seconds: compute_max_safe_outage_seconds(
             membership.config.genesis().parameters,

@@ -76,7 +76,7 @@ pub(crate) struct Ranking {
 /// Returns the members in the order of their turns as aggregator. No member can choose this
 /// permutation alone, so Byzantine members are rarely adjacent.
 pub fn rank_aggregators(membership: &Membership) -> Vec<AccountId> {
-    let mut order: Vec<AccountId> = membership.registry.accounts().collect();
+    let mut order: Vec<AccountId> = membership.committee.members().collect();
     order.sort_by_cached_key(|member| {
         Digest::compute(Domain::AggregatorRanking, &(membership.config.network_id(), member))
     });

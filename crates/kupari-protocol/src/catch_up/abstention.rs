@@ -63,7 +63,7 @@ impl Abstainer {
 
     pub fn advance(&mut self, step: &mut Step) {
         let Some(abstention) = step.state().abstention() else { return };
-        if step.membership.committee.quorum_size() == step.membership.registry.account_count() {
+        if step.membership.committee.quorum_size() == step.membership.committee.member_count() {
             // No header could be certified. Such a committee tolerates no Byzantine member, so the
             // other members' locks are enough.
             return step.record(ChainRecord::SetAbstention(None));

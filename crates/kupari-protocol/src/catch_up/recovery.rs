@@ -162,7 +162,7 @@ impl LockRecovery {
             return false;
         }
         let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + GRACE_MS);
-        if report_count < step.membership.registry.account_count() && !step.poll_deadline(finish_ms)
+        if report_count < step.membership.committee.member_count() && !step.poll_deadline(finish_ms)
         {
             return false;
         }

@@ -73,8 +73,8 @@ pub(crate) fn sample_named_blocks(step: &mut Step, chain: &mut Chain) {
     chain.named_blocks.next_sample_ms = step.schedule(step.tuning.gossip_ms);
     let (membership, cut) = (&step.membership, step.state().cut());
     let mut heights: Vec<_> =
-        membership.registry.accounts().map(|payer| cut.get_block_height(payer)).collect();
-    let rank = membership.registry.account_count() - membership.committee.quorum_size();
+        membership.committee.members().map(|payer| cut.get_block_height(payer)).collect();
+    let rank = membership.committee.member_count() - membership.committee.quorum_size();
     let samples = &mut chain.named_blocks.quorum_heights;
     if samples.len() == GRACE_INTERVAL_COUNT {
         samples.pop_front();

@@ -167,7 +167,7 @@ impl WitnessCaller {
         }
         let round = self.round.as_mut().filter(|round| round.resend_ms <= now_ms)?;
         round.resend_ms = now_ms + (now_ms - round.started_ms).clamp(MIN_RESEND_MS, MAX_RESEND_MS);
-        let awaited = (self.membership.registry.accounts()).filter(|&witness| {
+        let awaited = (self.membership.committee.members()).filter(|&witness| {
             witness != self.member && !round.complete_repliers.contains(witness)
         });
         let is_early_repeat = (1..REPLY_TIMEOUT_MS).contains(&(now_ms - round.started_ms));

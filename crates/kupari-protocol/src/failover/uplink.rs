@@ -133,7 +133,7 @@ impl UplinkMonitor {
                             || self.answered.contains(&other)
                     };
                     pinged
-                        .extend(membership.registry.accounts().filter(|&other| !is_reached(other)));
+                        .extend(membership.committee.members().filter(|&other| !is_reached(other)));
                 }
                 self.leaderless_tick_count += 1;
             }

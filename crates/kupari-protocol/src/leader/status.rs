@@ -100,7 +100,7 @@ pub(super) fn find_payment_blocker(
     } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(step)) {
         let (reported, needed) = (seal.reporters.len(), step.membership.committee.quorum_size());
         let missing =
-            step.membership.registry.accounts().filter(|&it| !seal.reporters.contains(it));
+            step.membership.committee.members().filter(|&it| !seal.reporters.contains(it));
         let cause = if reported < needed {
             format!("{reported} members have reported, and {needed} are needed")
         } else {

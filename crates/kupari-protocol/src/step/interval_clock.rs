@@ -74,7 +74,7 @@ impl IntervalClock {
         // The only member of a network must not depend on the ledger.
         let min_vote_count = (membership.committee.fault_tolerance() + 1)
             .max(2)
-            .min(membership.registry.account_count());
+            .min(membership.committee.member_count());
         let tally = Tally::new(std::iter::empty(), 2);
         Self {
             member,

@@ -109,8 +109,8 @@ impl TestNetwork {
         let batch = self.create_batch(cut, payer, payments);
         let quorum: Vec<_> = self
             .membership
-            .registry
-            .accounts()
+            .committee
+            .members()
             .take(self.membership.committee.quorum_size())
             .collect();
         cut.apply_batch(&batch, self.certify(&batch, &quorum));

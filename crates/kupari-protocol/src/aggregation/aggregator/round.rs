@@ -127,7 +127,7 @@ impl BundleRound {
         let may_endorse = |&member: &AccountId| {
             !self.refusers.contains(member) && step.peers.is_reachable(member, step.now_ms())
         };
-        let is_hopeless = membership.registry.accounts().filter(may_endorse).count()
+        let is_hopeless = membership.committee.members().filter(may_endorse).count()
             < membership.committee.quorum_size();
         if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_refused) {
             let grace_ms = if is_hopeless { 0 } else { 2 * pacemaker.get_round_ms() };

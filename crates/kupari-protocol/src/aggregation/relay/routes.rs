@@ -36,7 +36,7 @@ pub(super) struct Routes {
 /// Returns the members in their order of preference as relays at `unix_ms`.
 pub fn rank_relays(membership: &Membership, unix_ms: u64) -> Vec<AccountId> {
     let (mut order, period) =
-        (Vec::from_iter(membership.registry.accounts()), unix_ms / RELAY_PERIOD_MS);
+        (Vec::from_iter(membership.committee.members()), unix_ms / RELAY_PERIOD_MS);
     order.sort_by_cached_key(|member| {
         Digest::compute(Domain::RelayRanking, &(membership.config.network_id(), period, member))
     });

@@ -55,13 +55,13 @@ impl Relay {
         // Flooders can use up the relays' work limit for unexpected aggregators.
         let remote_weight =
             if ranking.is_expected(step, step.member) { REMOTE_COPY_WEIGHT } else { 1 };
-        let peer_count = step.membership.registry.account_count() - 1;
+        let peer_count = step.membership.committee.member_count() - 1;
         let max_copy_count = step.tuning.max_direct_bytes / bundle.estimate_size().max(1);
         if remote_weight * peer_count <= max_copy_count {
             return None;
         }
         let payload = encode_payload(bundle);
-        let plan = Plan::new(step.membership.registry.account_count(), payload.len());
+        let plan = Plan::new(step.membership.committee.member_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
         let groups = self.routes.get_groups(step.now, &step.membership, topology, plan, peers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);
