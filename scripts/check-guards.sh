@@ -70,7 +70,8 @@ check_guard mirror-before-publication $mirror/primary.rs \
     'Append(commit.clone()), head)?;' 'Append(commit.clone()), head).ok();'
 check_guard mirror-append-cas $mirror/mirror.rs ' if commit.previous == store.head()' ''
 check_guard mirror-adopt-cas $mirror/mirror.rs ' if head == store.head()' ''
-check_guard mirror-prefix $mirror/primary.rs 'it.digest == head.digest' 'true'
+check_guard mirror-prefix $mirror/primary.rs 'head.height < manifest.base_height' 'true'
+check_guard mirror-abandoned-files $mirror/store.rs 'self.disk.remove_file(name)?;' ''
 check_guard mirror-refill $mirror/primary.rs 'self.restart_presence_check();' ''
 check_guard mirror-session $mirror/mirror.rs 'session != self.session' 'false'
 check_guard mirror-confirmation $mirror/primary.rs \

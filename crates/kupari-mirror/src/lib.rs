@@ -4,7 +4,8 @@
 //! only stores bytes. Both are deterministic, and reach the world through [`Disk`] and [`Link`].
 //!
 //! 1. A block is appended to the mirror by compare-and-swap, then stored locally, then published.
-//! 2. At each connection the shorter chain adopts the longer. Chains that diverge are a fatal error.
+//! 2. At each connection the shorter chain adopts the longer. Chains that diverge are a fatal error,
+//!    unless the difference is only the mirror's latest block, which the primary never stored.
 //! 3. A new connection invalidates the requests of earlier ones.
 //! 4. A height counts as the latest only after the mirror has confirmed it.
 //! 5. A file that one side lacks or has corrupted is copied from the other.

@@ -33,6 +33,8 @@ pub enum Request {
     ReadFile(FileName),
     /// Answered by [`Response::Head`].
     WriteFile(FileName, Vec<u8>),
+    /// Like [`Request::Adopt`], for a manifest with another block at the height of the given head.
+    ReplaceHead(Head, Manifest),
 }
 
 /// A message of the mirror.
@@ -83,7 +85,13 @@ impl<D: Disk> Mirror<D> {
         match request {
             Request::Append(commit) if commit.previous == store.head() => store.append(commit)?,
             Request::Adopt(head, manifest) if head == store.head() => store.adopt(manifest)?,
-            Request::GetHead | Request::Append(_) | Request::Adopt(..) => {}
+            Request::ReplaceHead(head, manifest) if head == store.head() => {
+                store.replace_head(manifest)?
+            }
+            Request::GetHead
+            | Request::Append(_)
+            | Request::Adopt(..)
+            | Request::ReplaceHead(..) => {}
             Request::WriteFile(name, contents) => store.disk.write_file(name, &contents)?,
             Request::GetManifest => return Ok(Response::Manifest(store.manifest.clone())),
             Request::ReadFile(name) => return Ok(Response::File(store.disk.read_file(name))),

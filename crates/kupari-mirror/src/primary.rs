@@ -115,18 +115,22 @@ impl<D: Disk, L: Link> Primary<D, L> {
         let (local_height, mirror_height) = (local.height, remote.height);
         let diverged = Error::Diverged { local_height, mirror_height };
         match local_height.cmp(&mirror_height) {
-            Ordering::Equal if local != remote => return Err(diverged),
-            Ordering::Equal => {
+            Ordering::Equal if local == remote => {
                 if let Some(damage) = self.store.damage.clone().or(remote_damage) {
                     return Err(Error::LostState(damage));
                 }
             }
-            Ordering::Greater => {
+            Ordering::Equal | Ordering::Greater => {
                 let manifest = self.store.manifest.clone();
-                if !self.is_successor(&manifest, remote)? {
+                let request = if self.is_successor(&manifest, remote)? {
+                    Request::Adopt(remote, manifest)
+                } else if self.is_abandoned(&manifest, remote)? {
+                    tracing::warn!(mirror_height, "discarding the mirror's abandoned latest block");
+                    Request::ReplaceHead(remote, manifest)
+                } else {
                     return Err(diverged);
-                }
-                self.expect_head(&Request::Adopt(remote, manifest), local)?;
+                };
+                self.expect_head(&request, local)?;
                 tracing::info!(
                     local_height,
                     mirror_height,
@@ -134,12 +138,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
                 );
             }
             Ordering::Less => {
-                let Response::Manifest(manifest) = self.send_request(&Request::GetManifest)? else {
-                    return Err(self.reject_response());
-                };
-                if manifest.head != remote {
-                    return Err(self.reject_response());
-                }
+                let manifest = self.download_manifest(remote)?;
                 if !self.is_successor(&manifest, local)? {
                     return Err(diverged);
                 }
@@ -157,20 +156,45 @@ impl<D: Disk, L: Link> Primary<D, L> {
         Ok(())
     }
 
-    /// Returns whether the chain of `manifest` contains the lower `head`, or has a base above it.
+    fn download_manifest(&mut self, expected: Head) -> Result<Manifest, Error> {
+        match self.send_request(&Request::GetManifest)? {
+            Response::Manifest(manifest) if manifest.head == expected => Ok(manifest),
+            _ => Err(self.reject_response()),
+        }
+    }
+
+    /// Returns whether the chain of `manifest` contains `head`, or has a base above it.
     fn is_successor(&mut self, manifest: &Manifest, head: Head) -> Result<bool, Error> {
-        let Some((index, offset)) = manifest.locate_record(head.height) else { return Ok(true) };
-        let has_head =
-            |records: &[Record]| records.get(offset).is_some_and(|it| it.digest == head.digest);
+        Ok(head.height < manifest.base_height
+            || self.find_digest(manifest, head.height)? == Some(head.digest))
+    }
+
+    /// Returns whether the mirror's head `remote` is its only block that `local` lacks.
+    ///
+    /// Both copies have stored the local block at that height, so it is final, and only the mirror
+    /// ever had `remote`. A second block would prove that a ledger had stored the first.
+    fn is_abandoned(&mut self, local: &Manifest, remote: Head) -> Result<bool, Error> {
+        let (manifest, height) = (self.download_manifest(remote)?, remote.height.saturating_sub(1));
+        Ok(match self.find_digest(&manifest, height)? {
+            Some(digest) => self.find_digest(local, height)? == Some(digest),
+            // A base has no latest files, and its parent is unknown.
+            None => height == 0 && !manifest.latest_files.is_empty(),
+        })
+    }
+
+    /// Returns the digest of the head at `height` in the chain of `manifest`, if it has that record.
+    fn find_digest(&mut self, manifest: &Manifest, height: u64) -> Result<Option<Digest>, Error> {
+        let Some((index, offset)) = manifest.locate_record(height) else { return Ok(None) };
+        let get_digest = |records: &[Record]| records.get(offset).map(|record| record.digest);
         let Some((name, digest)) = manifest.iter_segments().nth(index) else {
-            return Ok(has_head(&manifest.records));
+            return Ok(get_digest(&manifest.records));
         };
         // The segment may belong to a diverged chain, so it is not stored.
         let contents = match self.store.disk.read_intact_file(name, digest) {
             Some(contents) => contents,
             None => self.download_file(name, digest)?,
         };
-        Ok(has_head(&decode_segment(name, &contents)?))
+        Ok(get_digest(&decode_segment(name, &contents)?))
     }
 
     fn load_catalog(&mut self) -> Result<(), Error> {

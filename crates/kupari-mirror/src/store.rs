@@ -91,6 +91,18 @@ impl<D: Disk> Store<D> {
         self.replace_manifest(manifest, self.head().height)
     }
 
+    /// Adopts `manifest` in place of the latest block. That block's files are removed first, because
+    /// they would pass the presence check for other contents with their names.
+    pub(crate) fn replace_head(&mut self, manifest: Manifest) -> io::Result<()> {
+        for &(name, _) in &self.manifest.latest_files {
+            // A segment has only the records of earlier blocks.
+            if !matches!(name, FileName::History(_)) {
+                self.disk.remove_file(name)?;
+            }
+        }
+        self.adopt(manifest)
+    }
+
     pub(crate) fn is_damaged(&self, (name, digest): (FileName, Digest), depth: CheckDepth) -> bool {
         match depth {
             CheckDepth::Presence => !self.disk.has_file(name),

@@ -49,12 +49,33 @@ fn finish_repairs(primary: &mut MemoryPrimary) {
 #[test]
 fn diverged_chains_halt_and_neither_is_changed() {
     for length in [2, 3, 4, 5, 20] {
-        for disks in list_orders(create_disk(&[1, 2]), create_disk(&vec![1; length])) {
+        let other = create_disk(&vec![1; length]);
+        let pairs = list_orders(create_disk(&[2, 2]), other.clone()).into_iter();
+        let longer_pairs =
+            [[create_disk(&[1, 2]), other.clone()], [other, create_disk(&[1, 2, 2])]];
+        for disks in pairs.chain(longer_pairs.into_iter().filter(|_| length > 2)) {
             let (mut primary, host) = start_pair(disks.clone());
             assert!(matches!(primary.confirm_head(), Err(Error::Diverged { .. })), "{length}");
             assert!(primary.commit_block(&create_commit(&primary, 0)).is_err());
             assert_eq!(primary.disk_mut().files, disks[0].files);
             assert_eq!(host.borrow_mut().disk_mut().files, disks[1].files);
+        }
+    }
+}
+
+#[test]
+fn mirror_with_an_abandoned_block_is_refilled_and_keeps_none_of_its_files() {
+    for (common_count, later_count) in (0..10).flat_map(|count| [1, 2, 9].map(|it| (count, it))) {
+        let local = create_disk(&vec![1; common_count + later_count]);
+        let remote = create_disk(&[vec![1; common_count], vec![2]].concat());
+        for write_count in [None, Some(0), Some(1), Some(2)] {
+            let (mut primary, host) = start_pair([local.clone(), remote.clone()]);
+            host.borrow_mut().disk_mut().remaining_write_count = write_count;
+            assert_eq!(primary.confirm_head().is_ok(), write_count.is_none());
+            primary.confirm_head().unwrap();
+            finish_repairs(&mut primary);
+            assert_eq!(primary.disk_mut().files, local.files);
+            assert_eq!(host.borrow_mut().disk_mut().files, local.files);
         }
     }
 }

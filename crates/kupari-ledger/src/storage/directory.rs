@@ -144,7 +144,10 @@ impl Disk for DataDirectory {
     }
 
     fn remove_file(&mut self, name: FileName) -> io::Result<()> {
-        remove_file_if_present(&self.get_path(name))
+        let path = self.get_path(name);
+        remove_file_if_present(&path)?;
+        // No rule reads a block, so one may reappear after a power loss.
+        if matches!(name, FileName::Block(_)) { Ok(()) } else { sync_parent(&path) }
     }
 
     fn retain_blocks(&mut self, heights: RangeInclusive<u64>) -> io::Result<()> {

@@ -152,11 +152,6 @@ impl Simulation {
         disk
     }
 
-    fn has_abandoned_block(&self, disk: &MemoryDisk) -> bool {
-        let (store, local_tags) = (disk.clone().open_store(), self.process.primary.store().state());
-        store.state().iter().zip(local_tags).any(|(stored, local)| stored != local)
-    }
-
     fn inject_disk_fault(&mut self) {
         let mut snapshot = self.process_snapshots.choose(&mut self.rng).unwrap().clone();
         let mirror_disk = self.mirror_snapshots.choose(&mut self.rng).unwrap().clone();
@@ -174,13 +169,6 @@ impl Simulation {
                 self.restart_primary(MemoryDisk::default());
             }
             5 => host.borrow_mut().restart_process(MemoryDisk::default()),
-            6 | 7 if self.has_abandoned_block(&mirror_disk) => {
-                // The mirror had lost a block before its publication, and another took its height.
-                self.wait_for_redundancy();
-                host.borrow_mut().restart_process(mirror_disk);
-                assert!(matches!(self.confirm_head(), Err(Error::Diverged { .. })));
-                host.borrow_mut().restart_process(MemoryDisk::default());
-            }
             6 => host.borrow_mut().restart_process(mirror_disk),
             7 => host.borrow_mut().resume_snapshot(mirror_disk),
             _ => {
