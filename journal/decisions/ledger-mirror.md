@@ -67,8 +67,7 @@ recovered the earlier payment while the request waited, and answered with that p
 
 We expected that disk faults which each follow a refill never halt the ledger. Seed 1574 refuted that. The mirror stores a block, is
 captured in a snapshot, and loses the block before the ledger has it. Another block takes its height. When the snapshot returns later, the
-chains have diverged. The ledger cannot tell that from the loss of a published block, so it halts, and the operator empties the mirror.
-Nothing is lost. The simulation expects exactly this halt.
+chains have diverged. The ledger first halted on that. Since the [review](../reviews/ledger-mirror.md), it replaces that block.
 
 A ledger that restarts more often than every 5 s still produces no block. Counting those 5 s across restarts is easy, but the blocks
 would be empty, because no node has reconnected. Closing windows would then run out while nobody can answer.

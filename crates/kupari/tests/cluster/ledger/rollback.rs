@@ -105,6 +105,9 @@ async fn restarted_nodes_stop_a_longer_fork_that_lacks_only_empty_blocks() {
     cluster.pay("during", 0, 1, 1).await;
     let balance = cluster.create_client(0).call(|node| node.get_balance()).await.unwrap();
     assert!(balance.ledger_height <= height, "{balance:?}");
+    let config_file = cluster.get_ledger_process().get_config_file();
+    let output = run_kupari(["ledger", "restore", "--config", config_file.to_str().unwrap()]).await;
+    assert!(expect_failure(output).contains("data_directory forks from the members' chain"));
     fs::remove_dir_all(&data_directory).unwrap();
     empty_mirror(&cluster).await;
     run_restore(&cluster).await;
