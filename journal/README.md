@@ -77,6 +77,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Review of caveats and defaults](reviews/defaults-review.md)
 - [Independent test of the feed's totals, the interval clock and the requeue](reviews/feed-clock-and-replication.md)
 - [The independent check](reviews/independent-check.md)
+- [Independent test of the ledger's mirror and restore](reviews/ledger-mirror.md)
 - [Review of the code against its libraries](reviews/library-review.md)
 - [Trying the product from its manual](reviews/new-user-trial.md)
 - [Review of column profiles and the duplicate rule](reviews/payment-files-and-duplicates.md)

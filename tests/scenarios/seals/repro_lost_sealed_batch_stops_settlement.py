@@ -51,6 +51,8 @@ def reproduce_fault() -> str | None:
             require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
         cluster.ledger.start()
         if "--stop-survivor" in sys.argv:
+            is_ready = wait_until(lambda: cluster.ledger.call_api("GET", "/readyz").status == 200, 30)
+            require_value(is_ready, "the restored ledger is ready")
             wait_for_blocks(cluster, 10)
             for node in cluster.members[0]:
                 node.start()
