@@ -72,7 +72,7 @@ check_guard mirror-append-cas $mirror/mirror.rs ' if commit.previous == store.he
 check_guard mirror-adopt-cas $mirror/mirror.rs ' if head == store.head()' ''
 check_guard mirror-prefix $mirror/primary.rs 'head.height < manifest.base_height' 'true'
 check_guard mirror-abandoned-files $mirror/store.rs 'self.disk.remove_file(name)?;' ''
-check_guard mirror-refill $mirror/primary.rs 'self.restart_presence_check();' ''
+check_guard mirror-refill $mirror/primary.rs 'self.restart_checks();' ''
 check_guard mirror-session $mirror/mirror.rs 'session != self.session' 'false'
 check_guard mirror-confirmation $mirror/primary.rs \
     ' || self.expect_head(&Request::GetHead, head).is_err()' ''

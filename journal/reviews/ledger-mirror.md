@@ -23,6 +23,7 @@ The manual lacked the restore for the last two, and now has it.
   and only the members' views prove it. Unit tests and the simulation cover this change, but no process test does.
 - **A restore never ends without the batch of a settled seal.** Its scenario had stopped removing the last copy of that batch, and its known issue was deleted. Both are back.
 - **From reading only:** after a start, `/readyz` answers 200 once all files exist. It reports a corrupt file only when the scrub reaches it.
+  A unit test later confirmed that. The first scrub pass of each session now runs at full speed, and counts as pending.
 
 ## Changed tests
 

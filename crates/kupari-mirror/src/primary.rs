@@ -151,7 +151,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
             }
         }
         self.load_catalog()?;
-        self.restart_presence_check();
+        self.restart_checks();
         self.is_synchronized = true;
         Ok(())
     }

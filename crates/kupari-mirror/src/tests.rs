@@ -123,6 +123,20 @@ fn blocks_resume_before_a_refill_which_copies_only_the_missing_files() {
 }
 
 #[test]
+fn no_file_is_pending_only_after_a_corrupt_one_is_repaired() {
+    let (intact, name) = (create_disk(&[1; 200]), FileName::Settlement(7));
+    let mut corrupt = intact.clone();
+    corrupt.files.insert(name, [0].into()).unwrap();
+    for disks in list_orders(corrupt, intact.clone()) {
+        let (mut primary, host) = start_pair(disks);
+        primary.confirm_head().unwrap();
+        finish_repairs(&mut primary);
+        assert_eq!(primary.disk_mut().files, intact.files);
+        assert_eq!(host.borrow_mut().disk_mut().files, intact.files);
+    }
+}
+
+#[test]
 fn file_that_both_copies_lose_is_an_error_until_it_is_put_back() {
     let ((mut primary, host), name) = (create_chain(&[7, 8, 9]), FileName::Settlement(1));
     let scrub_files = |primary: &mut MemoryPrimary| {

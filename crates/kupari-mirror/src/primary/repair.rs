@@ -18,6 +18,8 @@ pub(super) struct RepairQueue {
     unchecked: Vec<FileName>,
     /// The rest of the current scrub pass.
     unscrubbed: Vec<FileName>,
+    /// Whether that pass is the first of this session. Until it ends, either copy may have a corrupt file.
+    is_first_pass: bool,
     /// Failed a check on at least one copy.
     damaged: BTreeSet<FileName>,
     /// Damaged on both copies. Each scrub pass tries them again.
@@ -39,8 +41,11 @@ pub struct RepairStatus {
 impl<D: Disk, L: Link> Primary<D, L> {
     /// Returns the progress of the repairs.
     pub fn get_repair_status(&self) -> RepairStatus {
+        let repairs = &self.repairs;
+        let unverified_count = if repairs.is_first_pass { repairs.unscrubbed.len() } else { 0 };
         RepairStatus {
-            pending_file_count: self.repairs.unchecked.len() + self.repairs.damaged.len(),
+            pending_file_count: unverified_count.max(repairs.unchecked.len())
+                + repairs.damaged.len(),
             lost_files: Vec::from_iter(self.repairs.lost.iter().copied()),
             repaired_file_count: self.repairs.repaired_count,
         }
@@ -53,7 +58,8 @@ impl<D: Disk, L: Link> Primary<D, L> {
         self.read_or_download_file(name, digest)
     }
 
-    /// Copies one damaged file, or else checks that one batch of files exists on both copies.
+    /// Copies one damaged file, or else checks that one batch of files exists on both copies, or else
+    /// continues the session's first scrub pass.
     pub fn advance_repair(&mut self) -> Result<(), Error> {
         self.ensure_synchronized()?;
         if let Some(&name) = self.repairs.damaged.last() {
@@ -64,6 +70,9 @@ impl<D: Disk, L: Link> Primary<D, L> {
             }
             self.repairs.damaged.remove(&name);
             return Ok(());
+        }
+        if self.repairs.unchecked.is_empty() && self.repairs.is_first_pass {
+            return self.advance_scrub();
         }
         let start = self.repairs.unchecked.len().saturating_sub(PRESENCE_BATCH_FILE_COUNT);
         let names = self.repairs.unchecked.split_off(start);
@@ -79,6 +88,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
         self.ensure_synchronized()?;
         if self.repairs.unscrubbed.is_empty() {
             self.repairs.unscrubbed = self.list_files();
+            self.repairs.is_first_pass = false;
         }
         let (mut files, mut byte_count) = (Vec::new(), 0);
         while files.len() < SCRUB_BATCH_FILE_COUNT
@@ -95,8 +105,10 @@ impl<D: Disk, L: Link> Primary<D, L> {
         self.check_remote_files(files, CheckDepth::Contents)
     }
 
-    pub(super) fn restart_presence_check(&mut self) {
+    pub(super) fn restart_checks(&mut self) {
         self.repairs.unchecked = self.list_files();
+        self.repairs.unscrubbed = self.list_files();
+        self.repairs.is_first_pass = true;
     }
 
     pub(super) fn read_or_download_file(
