@@ -278,7 +278,7 @@ impl Leader {
             &mut self.payments.batch_builder,
             &mut self.aggregation.ranking,
         );
-        self.seals.advance(step, &self.chain, self.payer.get_outstanding(step.now_ms()));
+        self.seals.advance(step, &self.chain, self.payer.submitter.get_outstanding(step.now_ms()));
         self.catch_up.abstainer.advance(step);
         sample_named_blocks(step, &mut self.chain);
         query_bounds(step, &mut self.chain);

@@ -109,7 +109,7 @@ impl Leader {
                     message,
                     AggregationMessage::Bundle(_) | AggregationMessage::BundleNotice(..)
                 ) {
-                    self.payer.handle_aggregator_progress(
+                    self.payer.submitter.handle_aggregator_progress(
                         step,
                         &self.aggregation.pacemaker,
                         &self.aggregation.ranking,
@@ -195,7 +195,7 @@ impl Leader {
         if [aggregator, ranking.select_aggregator(step)].contains(&step.member) {
             self.jobs.set_busy_until(pacemaker.get_busy_until_ms());
         }
-        self.payer.handle_certificate(aggregator, sets_pace);
-        self.payer.handle_aggregator_progress(step, pacemaker, ranking, aggregator);
+        self.payer.submitter.handle_certificate(aggregator, sets_pace);
+        self.payer.submitter.handle_aggregator_progress(step, pacemaker, ranking, aggregator);
     }
 }

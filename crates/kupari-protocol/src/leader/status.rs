@@ -114,7 +114,7 @@ pub(super) fn find_payment_blocker(
         format!("a quorum: {connected} members are connected, and {needed} are needed")
     } else if let Some(blocker) = chain.get_endorsement_blocker(step) {
         blocker.to_owned()
-    } else if (needs_skip || payer.is_stalled())
+    } else if (needs_skip || payer.submitter.is_stalled())
         && let Some(abstainers) = find_blocking_abstainers(step, chain)
     {
         let names = join_names(&step.membership, &abstainers);
@@ -123,7 +123,7 @@ pub(super) fn find_payment_blocker(
         let abstains = state.iter_abstained_payers().any(|payer| payer == step.member);
         let suffix = if abstains { "; this member abstains after a rollback" } else { "" };
         format!("a quorum to certify the skip that follows a change of leader{suffix}")
-    } else if payer.is_stalled() && !pacemaker.is_overloaded() {
+    } else if payer.submitter.is_stalled() && !pacemaker.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
     } else if is_abstention_ending(step) {
         let cause = abstainer.find_height_blocker();
