@@ -26,6 +26,8 @@ outvote the third, where the median waited. That waiting was itself a known issu
 
 - **The order of the first answers.** The node and the ledger alone are a majority of two answers. So for 5 s, which exceeds a peer's longest reconnection
   delay, v is a majority of all sources. It is capped at the quorum, or three members would wait for a silent ledger.
+  With four members, one wrong clock and a silent member and ledger, no bound had three votes, and the simulator's first payment took over 5 s.
+  So the phase ends one second after a quorum has answered, if that is at least three members. Ending it at once would let two wrong clocks that answer first decide.
 - **Partitions.** If a silent source lost its vote at once, an isolated node would lose its interval. A sample stays, widened by 500 ppm, until it is
   ten minutes old and a quorum has newer ones.
 - **Traffic.** The sources are queried in turn, which is 5 queries per second at 300 members. Retries happen only while the interval is wider than 1 s,

@@ -6,7 +6,8 @@
 //! max(1, f) clocks are wrong or Byzantine.
 //!
 //! For the first [`START_TIMEOUT_MS`], a source without an answer counts as one that votes for no bound,
-//! so that the fastest answers do not decide alone.
+//! so that the fastest answers do not decide alone. That phase ends [`QUORUM_GRACE_MS`] after a quorum
+//! of members has answered, which is when the member can first pay.
 
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,8 @@ use crate::message::ClockMessage;
 
 /// Exceeds the longest delay between a peer's connection attempts.
 const START_TIMEOUT_MS: u64 = 5_000;
+/// Exceeds the round trip to a source that is connected.
+const QUORUM_GRACE_MS: u64 = 1_000;
 /// The sources are queried in turn, each once in this time.
 const QUERY_INTERVAL_MS: u64 = 60_000;
 /// An older answer is dropped, unless too few sources have a newer one.
@@ -58,7 +61,8 @@ pub(crate) struct IntervalClock {
     tally: Tally,
     /// The monotonic time at which the measurement started or restarted.
     start_ms: u64,
-    /// Until the start timeout, the tally of the answers since `start_ms`.
+    start_deadline_ms: u64,
+    /// Until `start_deadline_ms`, the tally of the answers since `start_ms`.
     start_tally: Option<Tally>,
     /// The time of the latest [`IntervalClock::advance`].
     previous_time: Option<Time>,
@@ -85,6 +89,7 @@ impl IntervalClock {
             samples: vec![None; membership.registry.account_count() + 1],
             tally,
             start_ms: now.monotonic_ms,
+            start_deadline_ms: now.monotonic_ms + START_TIMEOUT_MS,
             start_tally: Some(tally),
             previous_time: None,
             polled_source: member,
@@ -154,6 +159,13 @@ impl IntervalClock {
             let reading = Reading::new(unix_ms, query_ms, now.monotonic_ms);
             *sample = Some(Sample { query_ms, reading });
             self.count_votes();
+            let member_samples = self.samples[..self.ledger.index()].iter().flatten();
+            let answer_count = 1 + member_samples.filter(|it| it.query_ms >= self.start_ms).count();
+            // With fewer votes, a wrong clock could block both bounds until the silent sources answer.
+            if answer_count >= self.quorum_size.max(2 * self.min_vote_count - 1) {
+                self.start_deadline_ms =
+                    self.start_deadline_ms.min(now.monotonic_ms + QUORUM_GRACE_MS);
+            }
         }
     }
 
@@ -185,7 +197,7 @@ impl IntervalClock {
         }
         sources.retain(|&it| it == self.ledger || it != self.member && is_reachable(it));
         effects.extend(sources.into_iter().map(|source| self.create_query(now, source)));
-        let start_deadline_ms = self.start_tally.map(|_| self.start_ms + START_TIMEOUT_MS);
+        let start_deadline_ms = self.start_tally.map(|_| self.start_deadline_ms);
         let deadlines = [start_deadline_ms, is_wide.then_some(self.next_retry_ms)];
         deadlines.into_iter().flatten().fold(self.next_poll_ms, u64::min)
     }
@@ -201,11 +213,11 @@ impl IntervalClock {
         if self.has_stepped(now) {
             // A query of this millisecond may precede the pause.
             self.start_ms = now.monotonic_ms + 1;
+            self.start_deadline_ms = self.start_ms + START_TIMEOUT_MS;
             (self.next_retry_ms, self.retry_delay_ms) = (self.start_ms, MIN_RETRY_DELAY_MS);
             self.start_tally = Some(self.tally);
             self.count_votes();
-        } else if self.start_tally.is_some() && self.start_ms + START_TIMEOUT_MS <= now.monotonic_ms
-        {
+        } else if self.start_tally.is_some() && self.start_deadline_ms <= now.monotonic_ms {
             self.start_tally = None;
             for sample in &mut self.samples {
                 sample.take_if(|sample| sample.query_ms < self.start_ms);

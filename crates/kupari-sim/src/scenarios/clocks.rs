@@ -273,6 +273,27 @@ fn silent_sources_do_not_delay_the_first_payment_after_a_start() -> Outcome {
 }
 
 #[test]
+fn wrong_clock_beside_silent_sources_does_not_delay_the_first_payment_after_a_start() -> Outcome {
+    for (wrong_sources, offset_ms) in
+        [(&[0], TWO_DAYS_MS), (&[1], TWO_DAYS_MS), (&[1], -TWO_DAYS_MS)]
+    {
+        let mut simulation = start_single_nodes(4)?;
+        let stopped_sources = &[3, LEDGER];
+        simulation.restart_payer(Faults {
+            member_count: 4,
+            wrong_sources,
+            offset_ms,
+            stopped_sources,
+        })?;
+        let start_ms = simulation.queue.now_ms();
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+        let duration_ms = simulation.queue.now_ms() - start_ms;
+        assert!(duration_ms <= 3_000, "duration_ms is {duration_ms}");
+    }
+    Ok(())
+}
+
+#[test]
 fn payments_continue_when_the_clock_of_the_leader_steps() -> Outcome {
     let mut simulation = start_network(create_config(4, 0))?;
     let leader = simulation.find_leader(PAYER).unwrap();
