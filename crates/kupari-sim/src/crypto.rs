@@ -4,6 +4,7 @@
 //! bisection and cancelling shares behave as they do with BLS. Anyone could compute such a
 //! signature. By convention only a [`RecordingSigner`] does, so the checker sees every one.
 
+use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, LazyLock, Mutex};
 
@@ -17,6 +18,30 @@ use kupari_types::{AccountId, Digest, MemberRecord, MemberSet};
 pub(crate) enum KeyUse {
     Sign(Digest),
     Endorse(Digest),
+}
+
+/// The operations that would be costly with real keys.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OperationCounts {
+    pub pairing_count: u64,
+    pub share_count: u64,
+    pub addition_count: u64,
+    pub signature_count: u64,
+}
+
+thread_local! {
+    static OPERATION_COUNTS: Cell<OperationCounts> = Cell::default();
+}
+
+/// Returns the operations of this thread since the previous call.
+pub(crate) fn take_operation_counts() -> OperationCounts {
+    OPERATION_COUNTS.take()
+}
+
+fn count_operations(update: impl FnOnce(&mut OperationCounts)) {
+    let mut counts = OPERATION_COUNTS.get();
+    update(&mut counts);
+    OPERATION_COUNTS.set(counts);
 }
 
 /// Signs for one member, and records each message.
@@ -99,12 +124,14 @@ impl Signer for RecordingSigner {
 
     fn endorse(&self, message: &Digest) -> Endorsement {
         self.record(KeyUse::Endorse(*message));
+        count_operations(|counts| counts.share_count += 1);
         Endorsement(encode_tag(compute_tag(self.member, message)))
     }
 }
 
 impl Verifier for SimulatedVerifier {
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
+        count_operations(|counts| counts.signature_count += items.len() as u64);
         items.iter().all(|(signer, message, signature)| {
             signer.index() < self.member_count
                 && signature.0 == encode_tag(compute_tag(*signer, message))
@@ -117,6 +144,7 @@ impl Verifier for SimulatedVerifier {
         message: &Digest,
         aggregate: &Endorsement,
     ) -> bool {
+        count_operations(|counts| counts.pairing_count += 1);
         let expected = signers.iter().try_fold(0u64, |sum, signer| {
             let is_member = signer.index() < self.member_count;
             is_member.then(|| sum.wrapping_add(compute_tag(signer, message)))
@@ -125,6 +153,7 @@ impl Verifier for SimulatedVerifier {
     }
 
     fn aggregate_endorsements(&self, endorsements: &[Endorsement]) -> Option<Endorsement> {
+        count_operations(|counts| counts.addition_count += endorsements.len() as u64);
         let (first, rest) = endorsements.split_first()?;
         let add_share = |sum: u64, share| Some(sum.wrapping_add(decode_tag(share)?));
         rest.iter().try_fold(decode_tag(first)?, add_share).map(|sum| Endorsement(encode_tag(sum)))

@@ -18,7 +18,6 @@ use self::bottlenecks::Bottlenecks;
 use self::connection::Connection;
 pub use self::shape::NetworkPreset;
 pub(crate) use self::shape::NetworkShape;
-#[cfg(test)]
 pub(crate) use self::shape::Path;
 use crate::SimulationRng;
 use crate::host::HostId;

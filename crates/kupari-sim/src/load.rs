@@ -1,8 +1,10 @@
 //! Measures finality under a steady load, on [`Links`] with distance, bandwidth and loss.
 //!
 //! Each member is one real [`Node`] with a client. Nodes do not fail and no promise is checked,
-//! which lets 300 members run at thousands of payments per second. Computation takes no time.
+//! which lets 300 members run at thousands of payments per second. Computation takes the time
+//! that `cpu` models.
 
+mod cpu;
 mod runs;
 #[cfg(test)]
 mod tests;
@@ -22,9 +24,10 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
 use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
+use self::cpu::{Cores, SYNC_US, compute_step_us};
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::workload::{Finality, Payment, Workload};
-use crate::crypto::{RecordingSigner, get_ledger_keys};
+use crate::crypto::{RecordingSigner, get_ledger_keys, take_operation_counts};
 use crate::ledger::sign_view;
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
@@ -48,9 +51,17 @@ struct Member {
     write_count: u64,
     syncing_count: u64,
     sync_end_ms: u64,
+    /// Whether a step waits for a core or runs on one.
+    is_scheduled: bool,
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
+}
+
+/// Work of the member with this index.
+enum Job {
+    Step(usize),
+    Sync(usize),
 }
 
 struct LoadSimulation {
@@ -65,6 +76,9 @@ struct LoadSimulation {
     block_interval_ms: u64,
     workload: Workload,
     delayed_inputs: EventQueue<(usize, Input)>,
+    cores: Cores<Job>,
+    /// The effects of the steps that are running, by member.
+    running_steps: EventQueue<(usize, Vec<Effect>)>,
     request_count: u64,
     now_ms: u64,
     rng: SimulationRng,
@@ -94,6 +108,7 @@ impl LoadSimulation {
                 write_count: 0,
                 syncing_count: 0,
                 sync_end_ms: 0,
+                is_scheduled: false,
                 cursor: Cursor::default(),
                 feed_request_id: None,
             }
@@ -108,6 +123,8 @@ impl LoadSimulation {
             block_interval_ms: config.parameters.block_interval_ms,
             workload: Workload::new(member_count, rng.random()),
             delayed_inputs: EventQueue::new(),
+            cores: Cores::new(member_count),
+            running_steps: EventQueue::new(),
             request_count: 0,
             now_ms: 0,
             rng,
@@ -116,6 +133,12 @@ impl LoadSimulation {
         simulation.set_connectivity(|_, _| true);
         simulation.run_for(12_000);
         simulation
+    }
+
+    fn set_core_count(&mut self, core_count: usize) {
+        let run_queue = std::mem::take(&mut self.cores.run_queue);
+        self.cores = Cores::new(core_count);
+        self.cores.run_queue = run_queue;
     }
 
     /// Opens and closes connections, so that exactly the pairs that `can_connect` selects have one.
@@ -154,7 +177,7 @@ impl LoadSimulation {
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
             }
-            (0..self.members.len()).for_each(|index| self.run_member(index));
+            self.run_members();
             self.now_ms += 1;
         }
     }
@@ -202,28 +225,64 @@ impl LoadSimulation {
         self.request_count
     }
 
-    fn run_member(&mut self, index: usize) {
-        let now = create_time(self.now_ms);
-        while let member = &mut self.members[index]
-            && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms)
-        {
-            let _span = tracing::info_span!("at", ms = self.now_ms, member = index).entered();
-            let result =
-                member.inbox.drain(..).try_for_each(|input| member.node.handle(now, input));
-            result
-                .and_then(|()| member.node.advance(now))
-                .expect("a history in memory cannot fail");
-            member.deadline_ms = member.node.get_deadline_ms();
-            while let Some(effect) = self.members[index].node.poll_effect() {
-                self.perform_effect(index, effect);
+    /// Runs the jobs that start within this millisecond.
+    fn run_members(&mut self) {
+        self.finish_steps();
+        (0..self.members.len()).for_each(|index| self.schedule_jobs(index));
+        while let Some(job) = self.cores.pop_job(self.now_ms) {
+            match job {
+                Job::Step(index) => self.start_step(index),
+                Job::Sync(index) => self.start_sync(index),
             }
+            self.finish_steps();
         }
+    }
+
+    fn schedule_jobs(&mut self, index: usize) {
         let member = &mut self.members[index];
-        if member.write_count > member.syncing_count && self.now_ms >= member.sync_end_ms {
-            let (count, delay_ms) = (member.write_count, self.rng.random_range(SYNC_MS));
-            (member.syncing_count, member.sync_end_ms) = (count, self.now_ms + delay_ms);
-            self.delayed_inputs.schedule(delay_ms, (index, Input::WritesCompleted { count }));
+        if !member.is_scheduled && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms) {
+            member.is_scheduled = true;
+            self.cores.run_queue.push_back(Job::Step(index));
         }
+        if member.write_count > member.syncing_count && self.now_ms >= member.sync_end_ms {
+            (member.syncing_count, member.sync_end_ms) = (member.write_count, u64::MAX);
+            self.cores.run_queue.push_back(Job::Sync(index));
+        }
+    }
+
+    fn start_step(&mut self, index: usize) {
+        let _span = tracing::info_span!("at", ms = self.now_ms, member = index).entered();
+        let (member, now) = (&mut self.members[index], create_time(self.now_ms));
+        let input_count = member.inbox.len();
+        let result = member.inbox.drain(..).try_for_each(|input| member.node.handle(now, input));
+        result.and_then(|()| member.node.advance(now)).expect("a history in memory cannot fail");
+        member.deadline_ms = member.node.get_deadline_ms();
+        let effects = Vec::from_iter(std::iter::from_fn(|| member.node.poll_effect()));
+        let count_messages = |effect: &Effect| match effect {
+            Effect::Broadcast(_) => self.members.len(),
+            _ => 1,
+        };
+        let message_count = input_count + effects.iter().map(count_messages).sum::<usize>();
+        let cost_us = compute_step_us(take_operation_counts(), message_count);
+        let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
+        self.running_steps.schedule(end_ms - self.now_ms, (index, effects));
+    }
+
+    fn finish_steps(&mut self) {
+        while let Some((index, effects)) = self.running_steps.pop_until(self.now_ms) {
+            let _span = tracing::info_span!("at", ms = self.now_ms, member = index).entered();
+            self.members[index].is_scheduled = false;
+            effects.into_iter().for_each(|effect| self.perform_effect(index, effect));
+            self.schedule_jobs(index);
+        }
+    }
+
+    fn start_sync(&mut self, index: usize) {
+        self.cores.occupy_core(self.now_ms, SYNC_US);
+        let member = &mut self.members[index];
+        let (count, delay_ms) = (member.syncing_count, self.rng.random_range(SYNC_MS));
+        member.sync_end_ms = self.now_ms + delay_ms;
+        self.delayed_inputs.schedule(delay_ms, (index, Input::WritesCompleted { count }));
     }
 
     fn perform_effect(&mut self, index: usize, effect: Effect) {

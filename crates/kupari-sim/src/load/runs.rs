@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::LoadSimulation;
 use crate::config::choose;
-use crate::links::{NetworkPreset, NetworkShape};
+use crate::links::{NetworkPreset, NetworkShape, Path};
 use crate::report::require;
 use crate::{Report, SimulationRng, Violation};
 
@@ -34,6 +34,9 @@ pub struct LoadOptions {
     /// Offers 10 times the rate for 2 s of every 20 s.
     #[arg(long)]
     pub bursts: bool,
+    /// Runs all members on one machine with this many cores, instead of --network.
+    #[arg(long)]
+    pub shared_cores: Option<std::num::NonZeroUsize>,
     /// Decides the payments, the losses and the order of the aggregators.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -41,8 +44,12 @@ pub struct LoadOptions {
 
 /// Offers a load to `member_count` members, and returns the lines of a report.
 pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
-    let shape = NetworkShape::from_preset(options.network, member_count);
+    let shape = match options.shared_cores {
+        Some(_) => NetworkShape::new(&vec![0; member_count], |_, _| Path::default()),
+        None => NetworkShape::from_preset(options.network, member_count),
+    };
     let mut simulation = LoadSimulation::start(options.seed, member_count, shape);
+    simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
     let (start_ms, mut peak_bytes) = (simulation.now_ms, BTreeMap::<_, u64>::new());
     simulation.take_sent_bytes();
     for second in 0..options.seconds {
@@ -55,6 +62,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         }
     }
     let window_starts_ms = (start_ms..simulation.now_ms).step_by(WINDOW_MS as usize);
+    let used_cores = simulation.cores.used_us as f64 / (1e6 * f64::from(options.seconds));
     simulation.rate = 0;
     simulation.run_for(RECOVERY_MS);
     let window_p99s_ms = window_starts_ms.map(|start_ms| {
@@ -64,6 +72,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let mut lines = vec![
         format!("finality: {}", simulation.compute_finality(|_| true)),
         format!("p99 in ms by 10 s window: {:?}", Vec::from_iter(window_p99s_ms)),
+        format!("modelled CPU time: {used_cores:.1} cores"),
     ];
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {
