@@ -25,6 +25,7 @@ mod payments;
 mod quota;
 mod readiness;
 mod receipts;
+mod renewal;
 mod reports;
 mod request_log;
 mod revocation;

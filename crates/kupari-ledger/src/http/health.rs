@@ -1,10 +1,11 @@
-//! Whether the ledger has two complete copies, for operators and for Prometheus.
+//! The progress of the ledger, and whether it has two complete copies, for operators and for Prometheus.
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use kupari_types::ledger::{AccountStatus, AccountView, LedgerView};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -50,9 +51,39 @@ pub(super) async fn get_readiness(State(server): ServerState) -> impl IntoRespon
     )
 }
 
+/// The metrics are served without a token, so they contain no amounts or names.
+fn register_chain_gauges(registry: &mut Registry, view: &LedgerView) {
+    let count_accounts = |is_counted: fn(&AccountView) -> bool| {
+        view.accounts.iter().filter(|it| is_counted(it)).count() as u64
+    };
+    for (name, help, value) in [
+        ("published_height", "The latest published block", view.height),
+        ("block_timestamp_seconds", "The time of that block", view.time_ms / 1_000),
+        (
+            "checkpoint_height",
+            "The latest block that accepted a checkpoint",
+            view.checkpoint_height,
+        ),
+        ("settlements", "The number of settlements so far", view.settlement_count),
+        ("halted", "1 if conflicting certificates have halted the ledger", view.is_halted.into()),
+        (
+            "active_accounts",
+            "Accounts that can pay",
+            count_accounts(|it| it.status == AccountStatus::Active),
+        ),
+        ("open_seals", "Seals that are under way", count_accounts(|it| it.seal.is_some())),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
 pub(super) async fn get_metrics(State(server): ServerState) -> impl IntoResponse {
-    let (health, mut registry) =
-        (check_health(&server.shared).await, Registry::with_prefix("kupari_mirror"));
+    let (health, mut root) = (check_health(&server.shared).await, Registry::with_prefix("kupari"));
+    register_chain_gauges(
+        root.sub_registry_with_prefix("ledger"),
+        &server.shared.get_publication().view,
+    );
+    let registry = root.sub_registry_with_prefix("mirror");
     for (name, help, value) in [
         (
             "available",
@@ -79,6 +110,6 @@ pub(super) async fn get_metrics(State(server): ServerState) -> impl IntoResponse
         repaired_files,
     );
     let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    encode(&mut text, &root).expect("writing to a string cannot fail");
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

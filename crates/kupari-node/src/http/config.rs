@@ -6,13 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
 use super::TokenRecord;
 use super::certificate::describe_invalid_period;
+use super::renewal::CertificateResolver;
 
 /// Where the API listens and who may call it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub struct ApiConfig {
     pub source_file: Option<PathBuf>,
 }
 
-/// The API's server certificate.
+/// The API's server certificate. A running node reloads both files when they change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
@@ -107,18 +110,25 @@ impl TlsConfig {
     }
 
     /// Reads both files and checks that the key belongs to the certificate.
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
-    fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
+    pub(super) fn load_certified_key(&self) -> anyhow::Result<CertifiedKey> {
         let Self { certificate_file, key_file } = self;
         let chain = self.read_chain()?;
         let key = PrivateKeyDer::from_pem_file(key_file)
             .with_context(|| format!("cannot read api.tls.key_file {key_file:?}"))?;
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
+        CertifiedKey::from_der(chain, key, &create_provider())
+            .with_context(|| format!("{key_file:?} is not the key of {certificate_file:?}"))
+    }
+
+    fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
+        let config = rustls::ServerConfig::builder_with_provider(create_provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .with_context(|| format!("{key_file:?} is not the key of {certificate_file:?}"))?;
+            .with_cert_resolver(Arc::new(CertificateResolver::new(self.clone())?));
         Ok(Arc::new(config).into())
     }
+}
+
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
+fn create_provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
 }

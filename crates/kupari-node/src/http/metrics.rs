@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::ApiState;
@@ -195,6 +196,11 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
     for (name, description, value) in gauges {
         registry.register(name, description, ConstGauge::new(value));
     }
+    let versions = [
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+        ("wire_version", crate::transport::WIRE_VERSION.to_string()),
+    ];
+    registry.register("build", "The release of this node", Info::new(versions));
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a String cannot fail");
     ([(CONTENT_TYPE, OPENMETRICS_TYPE)], text)

@@ -75,6 +75,40 @@ async fn tls_server_answers_only_clients_that_trust_its_certificate() {
 }
 
 #[tokio::test]
+async fn renewed_certificate_is_served_without_a_restart_once_its_key_matches() {
+    let directory = tempfile::tempdir().unwrap();
+    let [old, renewed] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let tls = TlsConfig {
+        certificate_file: directory.path().join("api.crt"),
+        key_file: directory.path().join("api.key"),
+    };
+    fs::write(&tls.certificate_file, old.cert.pem()).unwrap();
+    fs::write(&tls.key_file, old.signing_key.serialize_pem()).unwrap();
+    let server =
+        Server::start_with(ApiConfig { tls: Some(tls.clone()), ..ApiConfig::default() }).await;
+    let is_trusted = async |certificate: &rcgen::Certificate| {
+        let http = create_http_client(&TrustRoots::Pem(certificate.pem().into())).unwrap();
+        http.get(format!("https://{}/livez", server.address)).send().await.is_ok()
+    };
+    assert!(is_trusted(&old.cert).await);
+
+    fs::write(&tls.certificate_file, renewed.cert.pem()).unwrap();
+    // At least the reload interval must pass, so that the next handshake reads the mismatched files.
+    tokio::time::sleep(std::time::Duration::from_millis(600)).await;
+    assert!(is_trusted(&old.cert).await);
+
+    fs::write(&tls.key_file, renewed.signing_key.serialize_pem()).unwrap();
+    let wait_for_renewal = async {
+        while !is_trusted(&renewed.cert).await {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_renewal).await.unwrap();
+    assert!(!is_trusted(&old.cert).await);
+}
+
+#[tokio::test]
 async fn api_without_tls_refuses_a_non_loopback_address_unless_allowed() {
     // The fixture's listener is on loopback whatever the configuration says.
     let config = ApiConfig { listen_address: ([0, 0, 0, 0], 7001).into(), ..ApiConfig::default() };

@@ -95,17 +95,37 @@ async fn member_on_one_node_says_so() {
 }
 
 #[tokio::test]
-async fn alert_rules_use_only_metrics_that_a_node_exports() {
+async fn alert_rules_and_dashboard_use_only_exported_metrics() {
     let cluster = Cluster::start(4).await;
+    cluster.pay("a", 0, 1, 5).await;
+    let rules = include_str!("../../../../../packaging/prometheus/alerts.yml");
+    let dashboard = include_str!("../../../../../packaging/grafana/dashboard.json");
+    let list_names = |text: &'static str| {
+        let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+        // That gauge exists only during a challenge.
+        words.filter(|&word| {
+            word.starts_with("kupari_") && word != "kupari_challenge_deadline_blocks"
+        })
+    };
+    let is_exported = |metrics: &str, name: &str| {
+        metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))
+    };
     let response = create_request(&cluster, FIRST_NODE, "GET /metrics").send().await.unwrap();
     let metrics = response.text().await.unwrap();
     assert!(metrics.contains("\nkupari_ready 1\n"), "{metrics}");
-    let rules = include_str!("../../../../../packaging/prometheus/alerts.yml");
-    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    // That gauge exists only during a challenge.
-    let words = words.filter(|&word| word != "kupari_challenge_deadline_blocks");
-    for name in words.filter(|word| word.starts_with("kupari_")) {
-        let is_exported = |line: &str| line.split([' ', '{']).next() == Some(name);
-        assert!(metrics.lines().any(is_exported), "{name} is not in:\n{metrics}");
+    for name in list_names(rules) {
+        assert!(is_exported(&metrics, name), "{name} is not in:\n{metrics}");
+    }
+    let http = kupari_client::create_http_client(&kupari_client::TrustRoots::None).unwrap();
+    let response = http.get(format!("{}/metrics", cluster.ledger_url())).send().await.unwrap();
+    let ledger_metrics = response.text().await.unwrap();
+    // Only a leader has the metrics of its links, and only after their first report.
+    let leader = wait_until("member 0 has a leader", async || cluster.find_leader(0).await).await;
+    for name in list_names(dashboard).filter(|name| !is_exported(&ledger_metrics, name)) {
+        wait_until(&format!("{name} is exported"), async || {
+            let response = create_request(&cluster, leader, "GET /metrics").send().await.unwrap();
+            is_exported(&response.text().await.unwrap(), name).then_some(())
+        })
+        .await;
     }
 }
