@@ -43,6 +43,8 @@ pub(crate) struct Chain {
     pub verifier: CertificateVerifier,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
     pub refused_indexes: BTreeMap<AccountId, u64>,
+    /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
+    pub unfunded_indexes: BTreeMap<(AccountId, AccountId), u64>,
 }
 
 impl Chain {
@@ -56,6 +58,7 @@ impl Chain {
             fetch_queue: FetchQueue::default(),
             verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
             refused_indexes: BTreeMap::new(),
+            unfunded_indexes: BTreeMap::new(),
         }
     }
 

@@ -1,5 +1,5 @@
 # fixed:
-# open: --spent
+# fixed: --spent
 """A member recovers from a restart, also after a seal has omitted a payment that it holds.
 
 Member 0 pays member 1 while member 3 is offline. No node reaches the ledger during the closing window of member 0, so the seal

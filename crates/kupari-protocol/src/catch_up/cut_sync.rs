@@ -20,6 +20,7 @@ use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::is_ahead_of_cut;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
+use crate::state::Recovery;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -120,6 +121,7 @@ impl CutSync {
             tracing::debug!(peer = peer.0, ?scope, "asking for a cut");
             let indexes = list_head_indexes(step);
             let needs_view = chain.fetch_queue.is_view_requested(now_ms)
+                || step.state().recovery() == Some(Recovery::Locks)
                 || chain.get_voter(step).is_view_stale();
             let view_height = needs_view.then_some(step.state().ledger().height);
             step.send(peer, CatchUpMessage::CutRequest(CutRequest { indexes, scope, view_height }));

@@ -10,7 +10,8 @@
 //! than the member follows. The member's own chain is the exception, because the reported lock must
 //! follow its head. That chain advances only by the few headers that the member signed before.
 //! Another payer's head also counts as reached once the member has refused it for good, as it does with a
-//! seal that omits a payment of its cut. It endorses nothing on that branch.
+//! seal that omits a payment of its cut. It endorses nothing on that branch. The same holds for an
+//! [`unfunded`] head.
 //!
 //! A forgotten header that others have locked is finished before the next skip, which would
 //! otherwise split the locks and need a seal.
@@ -18,6 +19,8 @@
 //! A restored pending batch may be from a log entry that was never committed, and a later leader may
 //! have cancelled its payments. Only a lock proves that it was signed, so without one it is requeued.
 //! If it was signed all the same, it is a forgotten header.
+
+pub(super) mod unfunded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -123,8 +126,10 @@ impl LockRecovery {
         mut report: PendingReport,
     ) -> Result<(), InvalidData> {
         report.heads.retain(|&(payer, index)| {
-            let is_refused = payer != step.member
-                && chain.refused_indexes.get(&payer).is_some_and(|&refused| index <= refused);
+            let refused_index =
+                chain.refused_indexes.get(&payer).max(chain.unfunded_indexes.get(&(from, payer)));
+            let is_refused =
+                payer != step.member && refused_index.is_some_and(|&refused| index <= refused);
             index > step.state().cut().get_index(payer) && !is_refused
         });
         // If the cut has passed the lock since the query, the sender may hold another one above it.
@@ -166,6 +171,7 @@ impl LockRecovery {
         {
             return false;
         }
+        chain.unfunded_indexes.clear();
         self.adopt_own_batch(step);
         if step.state().is_rollback_reported() {
             // A lock may be certified already, and then have a forgotten successor at the skip's index.
@@ -195,8 +201,8 @@ impl LockRecovery {
     fn advance_pending_reports(&mut self, step: &mut Step, chain: &mut Chain) {
         let cut_version = step.cut_version();
         // A refusal does not change the cut's version.
-        let is_refusal_check_due =
-            !chain.refused_indexes.is_empty() && step.now_ms() >= self.next_fetch_ms;
+        let has_refusals = !chain.refused_indexes.is_empty() || !chain.unfunded_indexes.is_empty();
+        let is_refusal_check_due = has_refusals && step.now_ms() >= self.next_fetch_ms;
         if std::mem::replace(&mut self.checked_cut_version, cut_version) != cut_version
             || is_refusal_check_due
         {
@@ -327,6 +333,34 @@ mod tests {
                 recovery.advance(&mut step, chain);
                 assert_eq!(recovery.reporters.contains(REPORTER), is_counted);
             }
+        }
+    }
+
+    #[test]
+    fn unfunded_head_counts_only_for_its_supplier_and_still_reveals_a_rollback() {
+        for is_own_share in [false, true] {
+            let (network, payer) = (TestNetwork::new(4, 100), AccountId(3));
+            let mut step = Step::from_test_network(&network);
+            let chain = &mut Chain::from_test_step(&step);
+            let failure_backup = &mut FailureBackup::new(
+                &step.membership,
+                step.state().get_failure_log(step.member),
+            );
+            step.begin_test_recovery();
+            let (mut recovery, mut cut) =
+                (LockRecovery::new(&mut step), Cut::new(&network.membership));
+            network.pay(&mut cut, payer, &[]);
+            let batch = network.create_batch(&cut, payer, &[(REPORTER, 101)]);
+            let signers = [if is_own_share { step.member } else { payer }, REPORTER, AccountId(2)];
+            let head = network.certify(&batch, &signers);
+            unfunded::note_unfunded_heads(&mut step, chain, REPORTER, &[head]);
+            for reporter in [REPORTER, AccountId(2)] {
+                let (nonce, later_heads) = (recovery.nonce, vec![(payer, 2)]);
+                let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
+                recovery.handle_report(&mut step, chain, failure_backup, reporter, report).unwrap();
+                assert_eq!(recovery.reporters.contains(reporter), reporter == REPORTER);
+            }
+            assert_eq!(step.state().is_rollback_reported(), is_own_share);
         }
     }
 

@@ -11,6 +11,7 @@ use kupari_types::ledger::LedgerUpdate;
 use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
 use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
+use crate::catch_up::recovery::unfunded::note_unfunded_heads;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
 use crate::chain::verified::{Verified, verify_entry, verify_header};
@@ -81,7 +82,11 @@ impl PendingUpdate {
         let entry_heads = self.entries.iter().map(|entry| entry.head.clone());
         let heads: Vec<_> =
             entry_heads.chain(self.batches.iter().map(|(head, _)| Arc::clone(head))).collect();
+        let sender_height = self.ledger_update.as_ref().map_or(0, |update| update.view.height);
         let change = apply_with_view(step, chain, self.entries, self.batches, self.ledger_update)?;
+        if sender_height <= step.state().ledger().height {
+            note_unfunded_heads(step, chain, peer, &heads);
+        }
         let unused_count = heads.iter().filter(|head| is_unknown(step, head)).count() as u64;
         if unused_count > 0 {
             chain.fetch_queue.request_view(step.now.monotonic_ms);
