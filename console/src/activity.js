@@ -119,13 +119,29 @@ export class Activity {
     }
   }
 
+  /**
+   * Adds the `notices` that are not listed yet. The newest rollback stays listed, and replaces the
+   * others, because a refused cursor and an event may both report it.
+   * @param {Notice[]} notices Oldest first.
+   */
+  mergeNotices(notices) {
+    const added = notices.filter(
+      (notice) => isKnownNotice(notice) && !this.notices.some(({ id }) => id && id === notice.id),
+    );
+    if (added.length > 0) {
+      const merged = [...added.reverse(), ...this.notices].sort(
+        (left, right) => Date.parse(right.timestamp) - Date.parse(left.timestamp),
+      );
+      const rollback = merged.find(({ type }) => type === ROLLBACK_TYPE);
+      this.notices = merged.filter((notice, index) =>
+        notice.type === ROLLBACK_TYPE ? notice === rollback : index < NOTICE_COUNT,
+      );
+    }
+  }
+
   /** @param {Notice} notice */
   #addNotice(notice) {
-    // A refused cursor and an event may both report one rollback.
-    const earlier = this.notices.filter(
-      ({ type }) => type !== ROLLBACK_TYPE || type !== notice.type,
-    );
-    this.notices = [notice, ...earlier].slice(0, NOTICE_COUNT);
+    this.mergeNotices([notice]);
     // A settlement, late details and a rollback each change payments that are already listed.
     this.isOutdated = true;
     if (notice.type === ROLLBACK_TYPE) {

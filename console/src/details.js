@@ -133,7 +133,7 @@ export function createPaymentDetails(payment) {
       payment.shortfall_minor && `${formatAmount(payment.shortfall_minor)} ${payment.currency}`,
     ],
     "timestamp" in payment
-      ? ["Time", formatTime(payment.timestamp)]
+      ? [payment.recovered ? "Recovered from the payee" : "Time", formatTime(payment.timestamp)]
       : ["Accepted", formatTime(payment.accepted_at)],
     ["Payer", createIsolatedText(payment.payer)],
     ...listSubmittedFields(payment),

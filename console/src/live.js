@@ -1,7 +1,7 @@
 /** @file Follows the event feed, and draws it at a fixed rate however fast events arrive. */
 
 /** @import { ApiClient } from "./api.js" */
-/** @import { FeedEvent, Page } from "./types.js" */
+/** @import { FeedEvent, Notice, Page } from "./types.js" */
 import { Activity, RECENT_PAYMENT_COUNT } from "./activity.js";
 import { ApiError } from "./api.js";
 import { getElement, isInUse, replaceContent, setText } from "./dom.js";
@@ -12,8 +12,6 @@ import { createPaymentTable, listPayments } from "./payments.js";
 import { sleep } from "./time.js";
 
 const FINAL_STATUSES = ["saved", "settled", "refused", "cancelled", "expired"];
-/** The feed is followed from its end, so the tab stores the account events that it has shown. */
-export const NOTICES_KEY = `kupari.notices${location.pathname}`;
 const WAITING_PAGE_SIZE = 5;
 const EVENT_LIMIT = 2000;
 const POLL_DELAY_MS = 200;
@@ -26,12 +24,16 @@ const RATE_SECONDS = 5;
 const MAX_FULL_PAGE_COUNT = 20;
 
 /**
- * Lists the newest finished payments. An unfiltered list would start with all scheduled ones.
+ * Lists the newest account events and finished payments, because the feed is followed from its end.
+ * An unfiltered list would start with all scheduled payments.
  * @param {ApiClient} client
  * @param {Activity} activity
  */
 async function loadRecentPayments(client, activity) {
   try {
+    /** @type {Page<Notice>} */
+    const notices = await client.getJson("account-events");
+    activity.mergeNotices(notices.data);
     const results = await Promise.all(
       FINAL_STATUSES.map((status) => listPayments(client, { status }, RECENT_PAYMENT_COUNT)),
     );
@@ -130,14 +132,12 @@ export function startLiveView(client, member) {
   );
   let renderedPayments = activity.recentPayments;
   let renderedNotices = activity.notices;
-  activity.notices = JSON.parse(sessionStorage.getItem(NOTICES_KEY) ?? "[]");
   setInterval(() => {
     const currentSecond = Math.floor(client.getTimeMs() / 1000);
     renderRates(activity, currentSecond);
     renderFinalityChart(activity, currentSecond);
     if (renderedNotices !== activity.notices) {
       renderedNotices = activity.notices;
-      sessionStorage.setItem(NOTICES_KEY, JSON.stringify(renderedNotices));
       getElement("notices", HTMLElement).replaceChildren(...createNoticeItems(renderedNotices));
     }
     const isPaused =

@@ -3,7 +3,7 @@
 /** @import { Page, Status } from "./types.js" */
 import { ApiClient, describeError } from "./api.js";
 import { closeDialog, getElement, setText } from "./dom.js";
-import { NOTICES_KEY, startLiveView } from "./live.js";
+import { startLiveView } from "./live.js";
 import { pollOverview } from "./overview.js";
 import { PaymentForm } from "./pay.js";
 import { createSearchPage } from "./search.js";
@@ -114,7 +114,6 @@ signInForm.addEventListener("submit", (event) => {
 });
 const storedToken = sessionStorage.getItem(TOKEN_KEY);
 if (storedToken === null) {
-  sessionStorage.removeItem(NOTICES_KEY);
   showSignIn(history.state?.signOutReason ?? "");
   history.replaceState(null, "");
 } else {

@@ -56,7 +56,12 @@ export function createPaymentTable(client, payments) {
   return createTable(
     "payments",
     [
-      { title: "Time", className: "time", createCell: ({ timestamp }) => formatTime(timestamp) },
+      {
+        title: "Time",
+        className: "time",
+        createCell: ({ timestamp, recovered }) =>
+          `${recovered ? "Before " : ""}${formatTime(timestamp)}`,
+      },
       {
         title: "Counterparty",
         className: "counterparty",

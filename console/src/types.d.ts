@@ -64,6 +64,7 @@ export interface Payment extends PaymentFields {
 export interface ListedPayment extends PaymentFields {
   direction: Direction;
   timestamp: string;
+  recovered?: boolean;
   /** Set by the console in a sum of payments without details. */
   first_sequence?: number;
   last_sequence?: number;
@@ -79,6 +80,7 @@ export type FeedEvent = PaymentEvent | Notice;
 
 /** Any other event. Each type has only some of the fields of `data`. */
 export interface Notice {
+  id?: string;
   type: string;
   timestamp: string;
   data: {

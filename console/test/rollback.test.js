@@ -24,6 +24,14 @@ testSignedIn("a rollback is reported although it invalidates the feed's cursor",
   await page.locator("#notices").getByText("Your servers lost their latest records").waitFor();
 });
 
+testSignedIn("a new tab shows the earlier rollback, and marks recovered payments", async (page) => {
+  await page.locator("#notices").getByText("Your servers lost their latest records").waitFor();
+  const row = page.locator("#live-payments tr", { hasText: "BEFORE-1" });
+  await row.getByText(/^Before /).waitFor();
+  await row.getByRole("button", { name: "Details" }).click();
+  await page.getByText("Recovered from the payee").waitFor();
+});
+
 testSignedIn("a possible duplicate is not called unpaid", async (page) => {
   await page.route(/payments\?wait/, async (route) => {
     const refusal = await (await route.fetch()).json();

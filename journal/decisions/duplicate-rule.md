@@ -24,9 +24,27 @@ its value, and probing for `Absent`. A check therefore reads only matches.
 
 - A row with only an id, a payee and an amount equals last week's row under a rewritten id. No rule separates them without guessing spellings,
   so it warns for 35 days, and `--stable-ids` turns that off. The old search had no time limit for the spellings that it knew, and also found a cancelled row that had a reference.
-- A new leg that is inserted into a paid file is paid. That file, and the member's state, equal those of an interrupted run that sent another priority first.
-  The released program stopped some such files by their row order.
 - Between runs, `RE-20271-045` repeats `RE-2027-1045`. Within a file, the invoices `T13-11` and `T131-1` must stay distinct. Both had tests, which the result file used to
   separate. The format decides now: a typing error has a format that no other row has.
 - Memos are still read for lists of invoices, because earlier versions recorded them nowhere else. A range or a quantity no longer counts unless another number is next to it.
 - An invoice that an earlier version left out of both the memo and the metadata is stored nowhere, so no rule can find it.
+
+## Legs that are added to a paid file
+
+The first version paid a leg that was inserted into a paid file, because that file and the member's state equal those of an interrupted run.
+The missing fact is how many legs the confirmed run had.
+
+| Option | Result |
+|---|---|
+| Send all legs of an invoice in one request | Not built. A group can exceed a request, a full queue rejects single rows, and a low-priority leg would take funds before the next request's normal rows. |
+| Use the result file | The released program did. A killed run writes none, and a second computer has none. |
+| Record a digest of the group's ids in each leg | Not built. Deleting a cancelled leg, as the manual advises after a rollback, would stop the run. |
+| **Record the size of the group in each leg** | Chosen. The paid legs never outnumber those of a confirmed run, whatever the order and the requests. |
+
+## Dates
+
+A spreadsheet rewrites a whole column, and a firm's own numbering has one format. So two ids or invoices that may be dates match if their formats
+differ and their amounts are equal. The digits are never interpreted. A format has four traits, and a payment records its own value of each and probes for the others.
+
+A number in a new payment's memo matches an earlier invoice, but not a number in an earlier memo, because both are often a year. One of at most two digits beside a word
+is skipped: `Week 2 2027` would otherwise stop every weekly run to a payee that numbers its invoices from 1.

@@ -6,6 +6,7 @@ pub mod feed;
 mod http;
 mod ledger;
 mod member;
+pub mod months;
 mod node;
 mod resolver;
 pub mod spreadsheet;

@@ -4,6 +4,7 @@
 //! keeps no payment state, so every node of a member gives the same answers.
 
 mod account;
+mod account_events;
 mod authorization;
 mod budget;
 mod certificate;
@@ -242,6 +243,7 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/unrecovered/{payee}/reconcile", post(payments::reconcile_payee))
         .route("/v1/events", get(events::get_events))
         .route("/v1/events/stream", get(events::stream_events))
+        .route("/v1/account-events", get(account_events::list_account_events))
         .route("/v1/receipts", post(receipts::import_receipt))
         .route("/v1/receipts/{payer}/{sequence}", get(receipts::get_receipt))
         .route("/v1/statements", get(statements::list_statements))

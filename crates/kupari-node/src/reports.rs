@@ -14,6 +14,7 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod topics;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::catalog::StatementCatalog;
-pub use self::duplicate_rule::{PaymentFields, Probe, find_file_duplicates};
+pub use self::duplicate_rule::{
+    INVOICE_ROW_COUNT_KEY, InvoiceGroups, PaymentFields, Probe, find_file_duplicates,
+};
 pub use self::export::{can_export, export_statement};
 pub use self::fingerprint::{Fingerprint, FingerprintMap, PaymentSelector};
 pub use self::index::IndexView;
@@ -38,6 +41,7 @@ pub use self::invoice_list::{
 pub use self::row::Row;
 pub use self::search::{Filter, Progress, Search, SearchCursor};
 pub use self::statement::{Period, summarize_statement};
+pub use self::topics::{Topic, TopicEntry};
 use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 
 /// A node that has never been queried builds no index until its history has this size. It bounds

@@ -6,6 +6,7 @@ use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::{Offset, TimeZone};
 use kupari_client::api::Timestamp;
+use kupari_client::months::list_months;
 
 use crate::time_zone::convert_local_time;
 
@@ -110,8 +111,9 @@ impl DateParser {
     /// Keeps only the formats that parse `text`, if any does: `12/28/2026` shows what `1/5/2027` means.
     pub fn restrict_formats(&mut self, text: &str) {
         let today = self.today;
-        if parse_iso_date(text).is_none() && !self.list_interpretations(text).is_empty() {
-            self.formats.retain(|format| parse_date(text, format, today).is_some());
+        let is_match = |format: &String| parse_date(text, format, today).is_some();
+        if parse_iso_date(text).is_none() && self.formats.iter().any(is_match) {
+            self.formats.retain(is_match);
         }
     }
 
@@ -122,10 +124,23 @@ impl DateParser {
         }
         let dates = self.formats.iter().filter_map(|format| parse_date(text, format, self.today));
         let mut dates = Vec::from_iter(dates);
+        if dates.is_empty() {
+            dates = parse_written_date(text);
+        }
         dates.sort_by_key(|date| date.time);
         dates.dedup();
         dates
     }
+}
+
+/// Returns the interpretations of a day, a month name in any known language, and a full year, as in
+/// `8. Januar 2027` and `8 de enero de 2027`.
+fn parse_written_date(text: &str) -> Vec<ParsedDate> {
+    let words = text.split([' ', '.', '-']).filter(|word| !matches!(*word, "" | "de"));
+    let [day, month, year] = Vec::from_iter(words.take(4))[..] else { return Vec::new() };
+    let (Ok(day), Ok(year @ MIN_YEAR..)) = (day.parse(), year.parse()) else { return Vec::new() };
+    let dates = list_months(month).into_iter().filter_map(|month| Date::new(year, month, day).ok());
+    dates.map(|date| ParsedDate { time: date.into(), offset: None }).collect()
 }
 
 fn parse_iso_date(text: &str) -> Option<ParsedDate> {

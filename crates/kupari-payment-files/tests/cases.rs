@@ -139,7 +139,6 @@ fn instruction_in_prose_stops_a_run() {
 }
 
 #[test]
-#[should_panic(expected = "a correct file needs a profile")]
 fn past_written_dates_and_due_date_titles_need_no_profile() {
     let results = [
         read_with_title("Zahlungsliste vom 8. Januar 2027"),
@@ -147,7 +146,7 @@ fn past_written_dates_and_due_date_titles_need_no_profile() {
         read_with_title("Due date\n2027-02-18"),
         read_with_column("Date", "8. Januar 2027"),
     ];
-    assert!(results.iter().any(Result::is_ok), "a correct file needs a profile");
+    assert_eq!(results.map(|result| result.is_ok()), [true; 4]);
 }
 
 #[test]

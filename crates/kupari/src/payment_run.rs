@@ -106,14 +106,17 @@ pub async fn execute_run(
     print_messages("warning", &warnings);
 
     let mut checks = preview::check_rows(client, &rows).await?;
+    let has_row_counts = duplicates::restore_row_counts(&mut rows, &checks);
     if (is_xml || has_date_column)
         && preview::restore_submitted_options(&mut rows, &checks, &template, is_xml)
+        || has_row_counts
     {
         checks = preview::check_rows(client, &rows).await?;
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
-    let mut duplicates =
+    let (mut duplicates, invoice_groups) =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
+    duplicates::record_row_counts(&mut rows, &checks, &invoice_groups);
     duplicates::add_unidentified_rows(&mut duplicates, &rows, &checks, &suspect_lines);
     print_messages("warning", &Vec::from_iter(duplicates.values().cloned()));
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));

@@ -150,6 +150,10 @@ pub struct ListedPayment {
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = String, format = DateTime)]
     pub timestamp: Timestamp,
+    /// Present and true if the member lost this outgoing payment in a rollback, and got it back from
+    /// its payee. `timestamp` is then the time of that recovery.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub recovered: bool,
     /// Null unless the payment is `queued` or `pending`.
     pub waiting_on: Option<WaitingOn>,
     /// Present only if the payment is `refused`.

@@ -29,8 +29,8 @@ use super::search::{
 use super::{Api, ApiState};
 use crate::clock::read_unix_time_ms;
 use crate::reports::{
-    Filter, FingerprintMap, PaymentFields, PaymentSelector, Probe, Row, Search, SearchCursor,
-    find_file_duplicates,
+    Filter, FingerprintMap, InvoiceGroups, PaymentFields, PaymentSelector, Probe, Row, Search,
+    SearchCursor, find_file_duplicates,
 };
 
 /// The number of matching payments that one page of the search holds.
@@ -226,7 +226,13 @@ fn add_duplicates(api: &Api, rows: Vec<CheckedRow>, matches: &Matches) -> Vec<Pa
     file_rows.sort_by_key(|&(index, _)| {
         (rows[index].own_payment.is_none(), !rows[index].probes.is_empty())
     });
-    let file_duplicates = find_file_duplicates(&file_rows);
+    let submitted = (rows.iter().enumerate())
+        .filter_map(|(index, row)| Some((index, row.own_payment.as_ref()?.get_metadata())));
+    let added_rows = InvoiceGroups::new(&file_rows).find_added_rows(submitted).into_iter();
+    let mut file_duplicates = HashMap::<_, _>::from_iter(
+        added_rows.map(|(index, other_index)| (index, (DuplicateCriterion::Invoice, other_index))),
+    );
+    file_duplicates.extend(find_file_duplicates(&file_rows));
     let now_ms = read_unix_time_ms();
     let find_duplicate = |(index, row): (usize, &CheckedRow)| {
         let in_history = row.probes.iter().find_map(|probe| {

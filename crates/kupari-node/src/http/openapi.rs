@@ -11,8 +11,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use super::{
-    account, checks, daily_statements, events, health, metrics, payments, readiness, receipts,
-    search, statements, token_info,
+    account, account_events, checks, daily_statements, events, health, metrics, payments,
+    readiness, receipts, search, statements, token_info,
 };
 
 #[derive(OpenApi)]
@@ -39,6 +39,7 @@ use super::{
         daily_statements::get_daily_statement,
         events::get_events,
         events::stream_events,
+        account_events::list_account_events,
         receipts::get_receipt,
         receipts::import_receipt,
         account::get_balance,

@@ -152,6 +152,7 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
 pub(super) fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
     let has_remittance = row.remittance.is_some();
     let direction = row.direction;
+    let recovered = direction == Direction::Outgoing && row.options.is_none();
     let payment = convert_payment(node, row.into());
     let (payer, payee) = match direction {
         Direction::Incoming => (payment.payee, payment.payer),
@@ -169,6 +170,7 @@ pub(super) fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         status: payment.status,
         sequence: payment.sequence,
         timestamp: payment.accepted_at,
+        recovered,
         waiting_on: payment.waiting_on,
         refusal_reason: payment.refusal_reason,
         statement: payment.statement,

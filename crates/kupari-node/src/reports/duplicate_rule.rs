@@ -6,7 +6,10 @@
 //!
 //! The rows of one file, submitted or not, are compared by [`find_file_duplicates`] alone, whose relation
 //! is symmetric. A file without duplicates therefore has none after any part of it is paid.
+//! [`InvoiceGroups`] finds the rows that were added to the file after that.
 
+mod date_format;
+mod invoice_groups;
 #[cfg(test)]
 mod tests;
 
@@ -19,9 +22,14 @@ use kupari_types::text::{PunctuationMask, separate_numbers, simplify_text};
 use kupari_types::{AccountId, Remittance};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::date_format::list_date_traits;
+pub use self::invoice_groups::{INVOICE_ROW_COUNT_KEY, InvoiceGroups};
 use super::Fingerprint;
 use super::fingerprint::FingerprintMap;
-use super::invoice_list::{find_labelled_invoice, list_invoices, mask_digits, split_invoice_field};
+use super::invoice_list::{
+    find_labelled_invoice, list_creditor_references, list_invoices, list_labelled_invoices,
+    list_likely_memo_invoices, mask_digits, split_invoice_field,
+};
 
 /// How long a finished payment counts if nothing but its id identifies it: a month, and some days.
 const CONTENT_WINDOW_MS: u64 = 35 * 24 * 60 * 60 * 1_000;
@@ -52,6 +60,8 @@ pub struct Probe {
     pub criterion: Criterion,
     /// What the earlier payment has recorded.
     pub fingerprint: Fingerprint,
+    /// Whether a finished payment counts only for [`CONTENT_WINDOW_MS`].
+    has_age_limit: bool,
 }
 
 /// Where a text that may be an invoice number was entered.
@@ -116,6 +126,16 @@ enum Property<'a> {
         identifiers: Optional<'a>,
         is_cancelled: bool,
     },
+    /// One of several numbers in a memo, which may be an invoice. Does not include the amount.
+    MemoNumber(&'a str),
+    /// One trait of the format of an id or an invoice that may be a date.
+    DateFormat {
+        source: Source,
+        trait_index: usize,
+        value: u8,
+        identifiers: Optional<'a>,
+        is_cancelled: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -160,8 +180,7 @@ impl PaymentFields<'_> {
         let mut collector = Collector::new(self, Side::Record, Scope::History);
         if may_be_paid {
             collector.add_all();
-            let remittance = Remittance::from_texts(String::new(), self.texts.map(str::to_owned));
-            list_invoices(&remittance, metadata)
+            list_invoices(&Remittance::default(), metadata)
                 .iter()
                 .for_each(|text| collector.add_invoice(text));
         } else if status == PaymentStatus::Cancelled {
@@ -174,9 +193,7 @@ impl PaymentFields<'_> {
 impl Probe {
     /// Returns whether a matching payment counts that has had `status` for `age_ms`.
     pub fn accepts_age(&self, status: PaymentStatus, age_ms: u64) -> bool {
-        !matches!(self.criterion, Criterion::Content | Criterion::Cancelled)
-            || !status.is_final()
-            || age_ms <= CONTENT_WINDOW_MS
+        !self.has_age_limit || !status.is_final() || age_ms <= CONTENT_WINDOW_MS
     }
 }
 
@@ -239,6 +256,7 @@ impl<'a> Collector<'a> {
             self.add_invoice(invoice);
             split_invoice_field(invoice).into_iter().for_each(|part| self.add_invoice(part));
             self.add_label(Source::Invoice, invoice);
+            self.add_date_format(Criterion::Number, Source::Invoice, invoice, "");
         } else if !reference.is_empty() {
             let is_bare =
                 shipment.is_empty() && leg.is_empty() && !reference.contains(char::is_whitespace);
@@ -249,6 +267,9 @@ impl<'a> Collector<'a> {
             if is_bare && reference.matches(char::is_numeric).count() >= MIN_REFERENCE_DIGIT_COUNT {
                 self.add_creditor_reference(reference);
             }
+        }
+        if invoice.is_empty() {
+            self.add_listed_invoices();
         }
         if self.scope == Scope::History
             && invoice.is_empty()
@@ -270,7 +291,10 @@ impl<'a> Collector<'a> {
             self.add_shipment(&shipment, &leg);
         }
         match (self.scope, self.side) {
-            (Scope::File { has_unique_format }, _) => self.add_retyped_row(has_unique_format),
+            (Scope::File { has_unique_format }, _) => {
+                self.add_retyped_row(has_unique_format);
+                self.add_id_date_format(Criterion::Content);
+            }
             (Scope::History, Side::Record) => self.add_content(Criterion::Content),
             (Scope::History, Side::Probe) => {
                 self.add_content(Criterion::Content);
@@ -283,6 +307,36 @@ impl<'a> Collector<'a> {
         self.add_for_any_amount(invoice, |text| Property::Invoice(text));
         if self.side == Side::Probe {
             self.add_for_any_amount(invoice, |text| Property::CreditorReference(text));
+            self.add_for_any_amount(invoice, |text| Property::MemoNumber(text));
+        }
+    }
+
+    /// A number in a memo matches an invoice, but no number in another memo: both may be a year.
+    fn add_listed_invoices(&mut self) {
+        let [reference, memo, ..] = self.payment.texts;
+        let invoices =
+            list_labelled_invoices(reference).into_iter().chain(list_labelled_invoices(memo));
+        for invoice in invoices.chain(list_creditor_references(reference, memo)) {
+            self.add_invoice(invoice);
+        }
+        if memo.is_empty() {
+            return;
+        }
+        let remittance =
+            Remittance::from_texts(String::new(), self.payment.texts.map(str::to_owned));
+        if self.side == Side::Record && self.scope == Scope::History {
+            for number in list_invoices(&remittance, &BTreeMap::new()) {
+                self.add_for_any_amount(&number, |text| Property::MemoNumber(text));
+            }
+            return;
+        }
+        for number in list_likely_memo_invoices(&remittance) {
+            if self.side == Side::Record {
+                self.add_for_any_amount(&number, |text| Property::MemoNumber(text));
+            } else {
+                self.add_for_any_amount(&number, |text| Property::Invoice(text));
+                self.add_for_any_amount(&number, |text| Property::CreditorReference(text));
+            }
         }
     }
 
@@ -292,7 +346,10 @@ impl<'a> Collector<'a> {
             Side::Record => {
                 self.add_for_any_amount(reference, |text| Property::CreditorReference(text))
             }
-            Side::Probe => self.add_for_any_amount(reference, |text| Property::Invoice(text)),
+            Side::Probe => {
+                self.add_for_any_amount(reference, |text| Property::Invoice(text));
+                self.add_for_any_amount(reference, |text| Property::MemoNumber(text));
+            }
         }
     }
 
@@ -300,7 +357,11 @@ impl<'a> Collector<'a> {
         for (text, mask) in iter_forms(identifier) {
             let hash = xxh3_64(&encode(&(self.payment.payee, create_property(&text))));
             let fingerprint = Fingerprint { hash, mask };
-            self.probes.push(Probe { criterion: Criterion::Invoice, fingerprint });
+            self.probes.push(Probe {
+                criterion: Criterion::Invoice,
+                fingerprint,
+                has_age_limit: false,
+            });
         }
     }
 
@@ -378,12 +439,12 @@ impl<'a> Collector<'a> {
 
     /// Matches an id without letters that has another format, whatever the digits and the memos are.
     fn add_id_format(&mut self, criterion: Criterion) {
-        let PaymentFields { id, texts: [reference, _, invoice, shipment, leg], .. } = *self.payment;
+        let id = self.payment.id;
         if id.contains(char::is_alphabetic) {
             return;
         }
         let own_separator = id.bytes().find(|byte| ID_SEPARATORS.contains(byte));
-        let identifiers = separate_numbers(&[reference, invoice, shipment, leg].join(" "));
+        let identifiers = self.join_identifiers();
         let is_cancelled = criterion == Criterion::Cancelled;
         for separator in ID_SEPARATORS.map(Some).into_iter().chain([None]) {
             if (separator == own_separator) == (self.side == Side::Record) {
@@ -397,6 +458,47 @@ impl<'a> Collector<'a> {
         }
     }
 
+    fn join_identifiers(&self) -> String {
+        let [reference, _, invoice, shipment, leg] = self.payment.texts;
+        separate_numbers(&[reference, invoice, shipment, leg].join(" "))
+    }
+
+    fn add_id_date_format(&mut self, criterion: Criterion) {
+        if list_date_traits(self.payment.id).is_some() {
+            let identifiers = self.join_identifiers();
+            self.add_date_format(criterion, Source::Id, self.payment.id, identifiers.trim());
+        }
+    }
+
+    /// Matches a `text` that may be a date with any other that may be one in another format. A
+    /// spreadsheet changes the format of a whole column, so the digits need not be interpreted.
+    fn add_date_format(
+        &mut self,
+        criterion: Criterion,
+        source: Source,
+        text: &str,
+        identifiers: &str,
+    ) {
+        let is_cancelled = criterion == Criterion::Cancelled;
+        for (trait_index, own) in list_date_traits(text).into_iter().flatten().enumerate() {
+            for value in 0..own.value_count {
+                if (value == own.value) != (self.side == Side::Record) {
+                    continue;
+                }
+                for identifiers in self.list_values(identifiers) {
+                    let property = Property::DateFormat {
+                        source,
+                        trait_index,
+                        value,
+                        identifiers,
+                        is_cancelled,
+                    };
+                    self.add_property(criterion, &property);
+                }
+            }
+        }
+    }
+
     /// Applies to a payment that only its id distinguishes, because a spreadsheet may have rewritten that id.
     fn add_content(&mut self, criterion: Criterion) {
         self.add_id_format(criterion);
@@ -405,6 +507,7 @@ impl<'a> Collector<'a> {
             let is_cancelled = criterion == Criterion::Cancelled;
             self.add_property(criterion, &Property::Content { memo, leg, is_cancelled });
         }
+        self.add_id_date_format(criterion);
     }
 
     /// In one file, `T13-11` and `T131-1` are two identifiers. But an invoice whose format no other row
@@ -441,7 +544,13 @@ impl<'a> Collector<'a> {
     ) {
         let hash = xxh3_64(&encode(&(self.payment.payee, property, self.payment.amount)));
         let mask = if self.scope == Scope::History { PunctuationMask::default() } else { mask };
-        self.probes.push(Probe { criterion, fingerprint: Fingerprint { hash, mask } });
+        let has_age_limit =
+            matches!(property, Property::Content { .. } | Property::IdFormat { .. });
+        self.probes.push(Probe {
+            criterion,
+            fingerprint: Fingerprint { hash, mask },
+            has_age_limit,
+        });
     }
 
     /// The values of the two sides intersect unless both have a `text`, and those differ.

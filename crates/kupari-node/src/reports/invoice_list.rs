@@ -19,6 +19,10 @@ pub const INVOICE_LABELS: [&str; 9] =
 const MAX_INVOICE_WORD_COUNT: usize = 4;
 /// The length of a number such as that in `100 pallets`.
 const MAX_QUANTITY_DIGITS: usize = 3;
+/// As in `Rechnungen`.
+const MAX_PLURAL_SUFFIX_BYTES: usize = 2;
+/// A year has fewer.
+const MIN_CREDITOR_REFERENCE_DIGITS: usize = 5;
 const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
 
 /// Returns what may be the invoice numbers of a payment that lists several.
@@ -54,6 +58,54 @@ pub(super) fn find_labelled_invoice(text: &str) -> Option<String> {
     let first_word = words.next().filter(|word| word.contains(is_digit))?;
     let other_words = words.take_while(|word| !word.contains(char::is_alphabetic));
     Some(Vec::from_iter([first_word].into_iter().chain(other_words)).join(" "))
+}
+
+/// Returns the numbers of a `text` such as `Invoices 88, 89 and 90`, if they all have one format.
+pub(super) fn list_labelled_invoices(text: &str) -> Vec<&str> {
+    let Some((label, list)) = text.split_once([' ', ':']) else { return Vec::new() };
+    let is_label = |known: &&str| {
+        label.len() <= known.len() + MAX_PLURAL_SUFFIX_BYTES
+            && label.get(..known.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(known))
+    };
+    if !INVOICE_LABELS.iter().any(is_label) {
+        return Vec::new();
+    }
+    let items = list.split([' ', ',', ';', '+', '&']).filter(|word| !matches!(*word, "" | "and"));
+    let items = Vec::from_iter(items);
+    let has_one_format =
+        |item: &&str| item.contains(is_digit) && mask_digits(item) == mask_digits(items[0]);
+    if items.len() > 1 && items.iter().all(has_one_format) { items } else { Vec::new() }
+}
+
+/// Returns the creditor references of a payment that has the first as its `reference`, and the
+/// others in its `memo`. Version 7 recorded the documents of a pain.001 transaction only so.
+pub(super) fn list_creditor_references<'a>(reference: &'a str, memo: &'a str) -> Vec<&'a str> {
+    let is_iso_11649 =
+        |text: &str| text.strip_prefix("RF").is_some_and(|it| it.starts_with(is_digit));
+    let is_creditor_reference = |word: &&str| {
+        word.matches(is_digit).count() >= MIN_CREDITOR_REFERENCE_DIGITS
+            && (is_iso_11649(word) && is_iso_11649(reference)
+                || mask_digits(word) == mask_digits(reference))
+    };
+    let mut references = Vec::from_iter(memo.split_whitespace().filter(is_creditor_reference));
+    references.retain(|word| *word != reference);
+    references.extend(Some(reference).filter(|_| !references.is_empty()));
+    references
+}
+
+/// Returns those of the numbers in a memo that justify stopping its own payment. A short one beside
+/// a word, as in `Week 2 2027`, would stop every weekly run to a payee that numbers its invoices from 1.
+pub(super) fn list_likely_memo_invoices(remittance: &Remittance) -> Vec<String> {
+    let [_, memo, ..] = remittance.list_texts();
+    let has_word = memo.split_whitespace().any(|word| word.chars().all(char::is_alphabetic));
+    let is_short = |number: &str| {
+        let first_word = number.split_whitespace().next().unwrap_or_default();
+        !number.contains(char::is_alphabetic)
+            && first_word.matches(is_digit).count() < MAX_QUANTITY_DIGITS
+    };
+    let mut numbers = list_memo_invoices(remittance);
+    numbers.retain(|number| !(has_word && is_short(number)));
+    numbers
 }
 
 /// Returns a JSON object with one key for the `invoices` that differ only in their digits: the first

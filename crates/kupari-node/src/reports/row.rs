@@ -38,7 +38,7 @@ impl Row<'_> {
     }
 
     /// Returns the metadata, which is empty if the options are unknown.
-    pub(super) fn get_metadata(&self) -> &BTreeMap<String, String> {
+    pub fn get_metadata(&self) -> &BTreeMap<String, String> {
         self.options.as_ref().map_or(const { &BTreeMap::new() }, |options| &options.metadata)
     }
 

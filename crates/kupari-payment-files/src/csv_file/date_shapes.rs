@@ -1,8 +1,9 @@
-//! Finds what has the shape of a date in a text of any language, without reading a month name.
+//! Finds what has the shape of a date in a text of any language. An unknown word may be a month name.
 
 use std::ops::Range;
 
 use jiff::civil::Date;
+use kupari_client::months::has_month_stem;
 
 use super::vocabulary::{VOCABULARY, normalize_term};
 use crate::dates::DateParser;
@@ -144,7 +145,9 @@ impl Scanner<'_> {
         }
         // Otherwise a number beside an unknown word is more often an address or a count.
         let is_ordinal = separator == ". " || separator.starts_with(char::is_alphabetic);
-        let is_date_expected = self.is_about_payment || has_preposition || is_ordinal;
+        let is_date_expected = self.is_about_payment && has_month_stem(self.get_text(second))
+            || has_preposition
+            || is_ordinal;
         (self.parse_english_date(first, second, year))
             .or_else(|| self.parse_english_date(second, first, year))
             .or_else(|| self.match_day_and_month(first, second, year).filter(|_| is_date_expected))
@@ -158,11 +161,24 @@ impl Scanner<'_> {
             && month.term.starts_with(char::is_alphabetic)
             && !VOCABULARY.is_known_word(&month.term);
         (is_day && may_be_month)
-            .then(|| self.parse_english_date(day, month, year).unwrap_or(year >= self.today.year()))
+            .then(|| self.parse_date(day, month, year).unwrap_or(year >= self.today.year()))
     }
 
+    fn get_text(&self, token: &Token) -> &str {
+        &self.text[token.range.clone()]
+    }
+
+    /// Returns whether any interpretation is after today, or `None` if `month` is no known name.
+    fn parse_date(&self, day: &Token, month: &Token, year: i16) -> Option<bool> {
+        let text = format!("{} {} {year}", day.term, self.get_text(month));
+        Some(self.parser.list_interpretations(&text).last()?.time.date() > self.today)
+    }
+
+    /// Short words of other languages, such as `set` and `out`, name months too.
     fn parse_english_date(&self, day: &Token, month: &Token, year: i16) -> Option<bool> {
-        self.parse_is_later(&format!("{} {} {year}", day.term, month.term))
+        let text = format!("{} {} {year}", day.term, month.term);
+        let date = ["%d %b %Y", "%d %B %Y"].iter().find_map(|it| Date::strptime(it, &text).ok())?;
+        Some(date > self.today)
     }
 
     /// Returns whether every interpretation of `text` is after today, or `None` if it is no date.

@@ -37,6 +37,10 @@ pub fn list_unclear_titles(
         (0..words.len()).any(|index| !parse_leading_date(&words[index..], parser).is_empty())
     };
     let is_unclear = |&(index, title): &(usize, &String)| {
+        // A title that is only a deadline's label applies to the next one.
+        let label = (titles[..index].last())
+            .filter(|label| VOCABULARY.deadline_labels.contains(&list_terms(label).concat()));
+        let title = &label.map_or(title.clone(), |label| format!("{label} {title}"));
         let (words, terms) = (split_words(title), list_terms(title));
         let mut members = words.iter().filter_map(|word| validator.find_member(trim_word(word)));
         let has_date_label = (1..=MAX_PHRASE_WORD_COUNT)

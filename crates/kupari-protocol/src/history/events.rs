@@ -127,6 +127,25 @@ pub(crate) fn contains_cursor(history: &mut dyn HistoryStore, cursor: Cursor) ->
                 && history.read(cursor.position)?.1.checksum == cursor.entry_checksum))
 }
 
+impl HistoryEntry {
+    /// Returns the event of an entry that is about the account, and not about its payments.
+    pub fn find_account_event(&self) -> Option<EventBody> {
+        use HistoryBody::*;
+        matches!(
+            self.body,
+            RolledBack(_)
+                | Restarted { .. }
+                | Account(_)
+                | RevisedAccount(..)
+                | Statement(_)
+                | RevisedStatement(..)
+                | StatementsDiscarded(_)
+                | Balance(_)
+        )
+        .then(|| iter_events(self, 0).next())?
+    }
+}
+
 pub(crate) fn iter_events(
     entry: &HistoryEntry,
     skip_count: usize,

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail};
 use kupari_client::MemberClient;
 use kupari_client::api::{DuplicateCriterion, PaymentCheck};
 use kupari_files::table::read_text;
-use kupari_node::reports::find_file_duplicates;
+use kupari_node::reports::{INVOICE_ROW_COUNT_KEY, InvoiceGroups, find_file_duplicates};
+use kupari_protocol::api::PaymentOptions;
 use kupari_types::text::normalize_text;
 
 use self::history::{HistorySearch, PayeeNumbers, may_be_paid};
@@ -42,14 +43,15 @@ pub type Duplicates = BTreeMap<usize, String>;
 
 /// Returns the likely duplicates among the `rows` that the run would pay. `checks` are those of `rows`.
 /// `invoice_rows` has a copy of a row, with its index, for each of several invoices that it pays.
+/// Also returns the groups of rows that divide an invoice.
 pub async fn find_duplicates(
     client: &MemberClient,
     rows: &[Row],
     checks: &[PaymentCheck],
     invoice_rows: Vec<(usize, Row)>,
     has_stable_ids: bool,
-) -> Result<Duplicates> {
-    use DuplicateCriterion::{Cancelled, Content, Id, Reference};
+) -> Result<(Duplicates, InvoiceGroups)> {
+    use DuplicateCriterion::{Cancelled, Content, Id, Invoice, Reference};
     let (invoice_indexes, invoice_rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
     let invoice_checks = check_rows(client, &invoice_rows).await?;
     let invoice_entries = invoice_indexes.into_iter().zip(invoice_rows.iter().zip(&invoice_checks));
@@ -71,8 +73,14 @@ pub async fn find_duplicates(
             format!("line {line} may pay the same invoice as {other}; id {id:?} {cause}"),
         );
     };
-    for (index, (criterion, other_index)) in find_file_duplicates(&Vec::from_iter(fields)) {
-        if is_payable(&checks[index]) {
+    let fields = Vec::from_iter(fields);
+    let groups = InvoiceGroups::new(&fields);
+    let submitted = (checks.iter().enumerate())
+        .filter_map(|(index, check)| Some((index, &check.existing.as_ref()?.private.metadata)));
+    let added_rows = groups.find_added_rows(submitted).into_iter();
+    let added_rows = added_rows.map(|(index, other_index)| (index, (Invoice, other_index)));
+    for (index, (criterion, other_index)) in added_rows.chain(find_file_duplicates(&fields)) {
+        if is_payable(&checks[index]) && !(has_stable_ids && criterion == Content) {
             let Row { line, payment } = &rows[other_index];
             add_duplicate(index, criterion, format!("line {line}: id {:?}", payment.id));
         }
@@ -95,7 +103,37 @@ pub async fn find_duplicates(
             );
         }
     }
-    Ok(duplicates)
+    Ok((duplicates, groups))
+}
+
+/// Records the size of its group in each new row that divides an invoice, so that an interrupted run
+/// can resume. Without room in the metadata, resuming needs an override.
+pub fn record_row_counts(rows: &mut [Row], checks: &[PaymentCheck], groups: &InvoiceGroups) {
+    for (index, (row, check)) in rows.iter_mut().zip(checks).enumerate() {
+        if let Some(row_count) = groups.get_row_count(index).filter(|_| check.existing.is_none()) {
+            let mut options =
+                PaymentOptions { metadata: row.payment.metadata.clone(), ..<_>::default() };
+            options.metadata.insert(INVOICE_ROW_COUNT_KEY.to_owned(), row_count.to_string());
+            if options.validate().is_ok() {
+                row.payment.metadata = options.metadata;
+            }
+        }
+    }
+}
+
+/// Gives each submitted row the group size that it has recorded, so that it repeats without a
+/// conflict. Returns whether any row has changed.
+pub fn restore_row_counts(rows: &mut [Row], checks: &[PaymentCheck]) -> bool {
+    let mut has_changed = false;
+    for (row, check) in rows.iter_mut().zip(checks) {
+        let metadata = check.existing.as_ref().map(|existing| &existing.private.metadata);
+        if let Some((key, value)) = metadata.and_then(|it| it.get_key_value(INVOICE_ROW_COUNT_KEY))
+        {
+            row.payment.metadata.insert(key.clone(), value.clone());
+            has_changed = true;
+        }
+    }
+    has_changed
 }
 
 /// Adds the new rows whose ids are keys of `suspect_lines`, because no check could recognize their repeats.

@@ -92,9 +92,38 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("invoice=RF181234", "reference=RF181234;amount=5", Some(Invoice), Some(Invoice)),
     ("invoice=12", "reference=12;amount=5", None, None),
     ("reference=RF181234", "reference=RF181234;amount=5", None, None),
-    ("id=2027-01-02;memo=run 1", "id=02/01/2027;memo=run 2", Some(Content), None),
-    ("id=2027-01-02", "id=46389;invoice=7", Some(Content), None),
-    ("id=2027-01-02;reference=Freight", "id=2.1.2027", Some(Content), None),
+    ("id=2027-01-02;memo=run 1", "id=02/01/2027;memo=run 2", Some(Content), Some(Content)),
+    ("id=2027-01-02", "id=46389;invoice=7", Some(Content), Some(Content)),
+    ("id=2027-01-02;reference=Freight", "id=2.1.2027", Some(Content), Some(Content)),
+    ("id=12-JAN-2027;memo=run 1", "id=12/01/2027;memo=run 2", Some(Content), Some(Content)),
+    ("id=2027-01-12 09:30:45;memo=a", "id=2027-01-12 09:30;memo=b", Some(Content), Some(Content)),
+    ("id=12-JAN-2027;memo=run 1", "id=2-FEB-2027;memo=run 2", None, None),
+    ("invoice=3-2027", "invoice=Mar-27", Some(Number), Some(Number)),
+    ("invoice=3-2027", "invoice=Mrz 27", Some(Number), Some(Number)),
+    ("invoice=3-2027", "invoice=01/03/2027", Some(Number), Some(Number)),
+    ("invoice=3/2027", "invoice=46447", Some(Number), Some(Number)),
+    ("invoice=1.3.27", "invoice=01.03.2027", Some(Number), Some(Number)),
+    ("invoice=3-2027", "invoice=12-2027", None, None),
+    ("invoice=12-2027", "invoice=13-2027", None, None),
+    ("invoice=3-2027", "invoice=INV-27", None, None),
+    ("invoice=7701", "memo=7701 7702;amount=5", Some(Invoice), Some(Invoice)),
+    ("invoice=88", "memo=87 88;amount=5", Some(Invoice), Some(Invoice)),
+    ("memo=Invoices 88, 89", "memo=Invoices 89 and 90;amount=5", Some(Invoice), Some(Invoice)),
+    ("memo=Invoices 2027 001 2027 002", "memo=Invoices 2027 003 2027 004;amount=5", None, None),
+    ("memo=Week 2 2027;shipment=S1", "memo=Week 3 2027;shipment=S2", None, None),
+    (
+        "reference=RF181234;memo=RF191235",
+        "reference=RF191235;amount=5",
+        Some(Invoice),
+        Some(Invoice),
+    ),
+    (
+        "reference=RF181234;memo=RF191235",
+        "reference=RF181234;amount=5",
+        Some(Invoice),
+        Some(Invoice),
+    ),
+    ("reference=RF181234;memo=202701", "reference=RF181234;memo=202702;amount=5", None, None),
     ("id=2027-01-02;memo=run 1", "id=2027-01-09;memo=run 2", None, None),
     ("id=2027-01-02;invoice=7", "id=1001;invoice=8", None, None),
     ("", "amount=5", None, None),
@@ -143,30 +172,59 @@ fn rewritten_id_matches_for_35_days_in_any_spelling() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the edited row is not recognized")]
-fn edited_row_matches_under_a_rewritten_id_with_letters() {
-    let (earlier, new) =
-        (parse_fields("12-JAN-2027", "memo=run 1"), parse_fields("12/01/2027", "memo=run 2"));
-    assert!(
-        match_history(earlier, PaymentStatus::Saved, new).is_some(),
-        "the edited row is not recognized"
-    );
+fn matches_at_any_age(earlier: PaymentFields, new: PaymentFields) -> bool {
+    let status = PaymentStatus::Saved;
+    let recorded =
+        FingerprintMap::from_iter(earlier.list_fingerprints(&BTreeMap::new(), status, true));
+    let mut probes = new.list_probes(&Criterion::ALL).into_iter();
+    probes
+        .any(|it| recorded.find_match(it.fingerprint).is_some() && it.accepts_age(status, u64::MAX))
 }
 
 #[test]
-#[should_panic(expected = "the repeated invoice is not recognized")]
-fn invoice_matches_as_a_date_or_in_a_later_memo_list() {
-    let pairs = [
-        ("invoice=3-2027", "invoice=Mar-27"),
-        ("invoice=7701", "memo=7701 7702;amount=5"),
-        ("reference=RF181234;memo=RF191235", "reference=RF191235;amount=5"),
+fn id_that_may_be_a_date_matches_another_format_at_any_age() {
+    for (earlier, new, expected) in [
+        ("2027-01-12", "12/01/2027", true),
+        ("2027-01-12", "46399", true),
+        ("Jan 2027", "01/01/2027", true),
+        ("12-JAN-2027", "12. Januar 27", true),
+        ("2027-01-12", "2027-03-12", false),
+        ("Jan 2027", "Mar 2027", false),
+    ] {
+        let is_match = matches_at_any_age(parse_fields(earlier, ""), parse_fields(new, ""));
+        assert_eq!(is_match, expected, "{earlier}, then {new}");
+    }
+}
+
+/// Each pair equals two legitimate payments of a recurring fee.
+#[test]
+#[should_panic(expected = "the rewritten id is not recognized")]
+fn row_matches_under_an_id_that_is_rewritten_in_the_same_format() {
+    let pairs = [("202701080000012345", "202701080000012000"), ("01/02/2027", "02/01/2027")];
+    let has_match = pairs
+        .into_iter()
+        .any(|(earlier, new)| matches_at_any_age(parse_fields(earlier, ""), parse_fields(new, "")));
+    assert!(has_match, "the rewritten id is not recognized");
+}
+
+#[test]
+fn invoice_group_may_be_completed_but_not_extended() {
+    let texts = [
+        "invoice=INV-7;leg=1",
+        "invoice=inv 7;leg=2;amount=5",
+        "invoice=7;shipment=S3",
+        "invoice=INV-8;leg=1",
+        "invoice=INV-7;leg=1;payee=2",
     ];
-    let has_match = pairs.into_iter().any(|(earlier, new)| {
-        match_history(parse_fields("a", earlier), PaymentStatus::Saved, parse_fields("b", new))
-            .is_some()
-    });
-    assert!(has_match, "the repeated invoice is not recognized");
+    let rows = texts.iter().zip(["a", "b", "c", "d", "e"]).map(|(text, id)| parse_fields(id, text));
+    let groups = InvoiceGroups::new(&Vec::from_iter(rows.enumerate()));
+    let row_counts = [0, 1, 2, 3, 4].map(|index| groups.get_row_count(index));
+    assert_eq!(row_counts, [Some(3), Some(3), Some(3), None, None]);
+    for (recorded_count, expected_count) in [("", 2), ("2", 2), ("3", 0), ("4", 0)] {
+        let metadata = BTreeMap::from([(INVOICE_ROW_COUNT_KEY.into(), recorded_count.into())]);
+        let added_rows = groups.find_added_rows([1, 3].into_iter().map(|index| (index, &metadata)));
+        assert_eq!(added_rows.len(), expected_count, "{recorded_count}");
+    }
 }
 
 #[test]
@@ -174,6 +232,7 @@ fn invoice_matches_an_earlier_memo_or_id_but_no_failed_payment() {
     for (earlier, status, new, expected) in [
         ("memo=987 2013", PaymentStatus::Saved, "invoice=987;amount=5;leg=2", Some(Invoice)),
         ("memo=27 / 99 27 / 100", PaymentStatus::Queued, "invoice=27/100", Some(Invoice)),
+        ("invoice=2", PaymentStatus::Saved, "memo=Week 2 2027;shipment=S2", None),
         ("memo=Weeks 27 - 30", PaymentStatus::Saved, "invoice=2730", None),
         ("id=INV-9", PaymentStatus::Saved, "invoice=inv9", Some(Number)),
         ("invoice=7", PaymentStatus::Cancelled, "invoice=7", None),

@@ -7,6 +7,8 @@ use kupari_types::text::simplify_text;
 use kupari_types::{AccountId, Header};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::reports::Topic;
+
 const VALUE_BITS: u32 = 38;
 /// Fits every member and the ledger.
 const MEMBER_BITS: u32 = 11;
@@ -47,6 +49,11 @@ impl Key {
         let first = counterparty.unwrap_or(AccountId(0));
         let last = counterparty.unwrap_or(AccountId((1 << MEMBER_BITS) - 1));
         Self::from_party(class, first)..=Self::from_party(class, last)
+    }
+
+    /// Takes the place of a class of payments.
+    pub fn from_topic(topic: Topic) -> Self {
+        Self::new(0, (Class::ALL.len() as u64) << MEMBER_BITS | topic as u64)
     }
 
     pub fn from_id(id: &str) -> Self {

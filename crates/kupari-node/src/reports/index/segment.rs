@@ -15,11 +15,12 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
+use crate::reports::Topic;
 use crate::reports::catalog::{DISCARD_OFFSET, REOPEN_OFFSET};
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 9;
+const FORMAT_VERSION: u32 = 10;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -163,6 +164,7 @@ impl SegmentBuilder {
                 add_key(Key::from_fingerprint(fingerprint.hash));
             }
         }
+        Topic::from_entry(entry).map(Key::from_topic).into_iter().for_each(&mut add_key);
         for header in entry.iter_headers() {
             summary.add_sequences(header.payer, header.first_sequence..header.next_sequence());
             if is_late(entry) {

@@ -55,7 +55,8 @@ impl EntryScanner<'_> {
         Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
     }
 
-    fn read_position(&mut self, offset: u64) -> io::Result<HistoryPosition> {
+    /// Returns the boundary at `offset`, with the checksum that precedes it.
+    pub fn read_position(&mut self, offset: u64) -> io::Result<HistoryPosition> {
         parse_position(|output, offset| self.read_at(output, offset), offset)
     }
 

@@ -40,7 +40,8 @@ async fn likely_duplicate_stops_an_unattended_run_unless_its_id_is_allowed() {
         (first_leg, "", 0),
         ("123;member-1;1\n", "", 1),
         ("b;member-2;2;B\nc;member-2;2;B\n", "", 1),
-        (&format!("{first_leg}d;member-1;4;A;2\n"), "", 0),
+        (&format!("{first_leg}d;member-1;4;A;2\n"), "", 1),
+        (&format!("{first_leg}d;member-1;4;A;2\n"), "--allow-duplicate d", 0),
         // A new export has renumbered the rows.
         ("00123;member-2;5;C\nx;member-1;1;A;1\nd;member-1;4;A;2\n", "", 1),
         (&format!("x;member-1;1;a;1\n{first_leg}"), "", 1),
@@ -100,24 +101,56 @@ async fn half_paid_file_resumes_and_its_rows_hide_no_other_payment() {
     };
     let manual = "pay --id manual --payee member-1 --amount 1 --invoice inv88 --process-after 2999-01-01T00:00Z";
     expect_success(cluster.run_as_member(0, manual).await);
-    assert_duplicate_count(&cluster, &create_rows(10..4_050), "--allow-duplicates", 0).await;
-    std::fs::remove_file(cluster.directory().join("run.result.csv")).unwrap();
+    // What an interrupted run of the whole file has submitted.
+    let submitted = Vec::from_iter((10..4_050).map(|index| match index % 2 {
+        0 => NewPayment {
+            invoice: "INV-88".into(),
+            leg: index.to_string(),
+            metadata: [("invoice_row_count".into(), "2050".into())].into(),
+            ..cluster.create_payment(&format!("leg-{index}"), 1, 1)
+        },
+        _ => cluster.create_payment(&format!("T{}-{}", index / 31, index % 31), 1, 1),
+    }));
+    let client = cluster.create_node_client(FIRST_NODE);
+    client.submit_payments(&submitted, Duration::from_secs(30)).await.unwrap();
     assert_duplicate_count(&cluster, &create_rows(0..4_100), "", 30).await;
     expect_success(cluster.run_as_member(0, "cancel --id manual").await);
     assert_duplicate_count(&cluster, &create_rows(0..4_100), "", 0).await;
+    let resumed = client.get_payment("leg-0").await.unwrap();
+    assert_eq!(resumed.private.metadata, submitted[0].metadata);
+    assert_duplicate_count(&cluster, &create_rows(0..4_101), "", 1).await;
     assert_eq!(get_spent_amount(&cluster).await, 4_100);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the inserted leg is paid without a stop")]
 async fn leg_inserted_into_a_fully_paid_file_stops_the_run() {
-    let (cluster, paid_row) = (Cluster::start(4).await, "a;member-1;1;INV-7;1\n");
-    assert_duplicate_count(&cluster, paid_row, "", 0).await;
-    let (is_success, _) =
-        pay_file(&cluster, format!("{HEADER}b;member-1;1;INV-7;2\n{paid_row}"), "--yes").await;
-    // A panic would keep the cluster's directory.
-    drop(cluster);
-    assert!(!is_success, "the inserted leg is paid without a stop");
+    let cluster = Cluster::start(4).await;
+    let (paid_rows, new_row) = (
+        "a;member-1;1;INV-7;1
+b;member-1;1;INV-7;2
+",
+        "c;member-1;1;7;;;S3
+",
+    );
+    for (rows, options, expected_count) in [
+        (paid_rows.to_owned(), "", 0),
+        (paid_rows.to_owned(), "", 0),
+        (format!("{new_row}{paid_rows}"), "", 1),
+        (format!("{paid_rows}{new_row}"), "--stable-ids", 1),
+        (format!("{paid_rows}{new_row}"), "--allow-duplicate c", 0),
+        (format!("{paid_rows}{new_row}"), "", 0),
+        (
+            format!(
+                "{paid_rows}{new_row}d;member-1;9;INV-7;4
+"
+            ),
+            "",
+            1,
+        ),
+    ] {
+        assert_duplicate_count(&cluster, &rows, options, expected_count).await;
+    }
+    assert_eq!(get_spent_amount(&cluster).await, 300);
 }
 
 #[tokio::test]
@@ -202,7 +235,8 @@ async fn check_treats_its_request_as_one_file() {
     let (client, paid_row) = (cluster.create_node_client(FIRST_NODE), ("a", "INV-7", "1"));
     for (rows, expected) in [
         (vec![("b", "INV-7", "2")], Some(DuplicateCriterion::Invoice)),
-        (vec![("b", "INV-7", "2"), paid_row], None),
+        (vec![("b", "INV-7", "2"), paid_row], Some(DuplicateCriterion::Invoice)),
+        (vec![("b", "INV-8", "1"), ("c", "INV-8", "2"), paid_row], None),
         (vec![("b", "7", "1"), paid_row], Some(DuplicateCriterion::Number)),
     ] {
         let checks =
