@@ -5,6 +5,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 ## Decisions
 
+- [Account ids and the parts of a membership](decisions/account-ids.md)
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
@@ -25,6 +26,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The migration to headers with rows and ancestors](decisions/format-migration.md)
 - [Byzantine processes and bounded cost](decisions/hardening.md)
 - [Header format 3](decisions/header-format-3.md)
+- [Incremental backups](decisions/incremental-backups.md)
 - [An interval clock replaces the median of three](decisions/interval-clock.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)

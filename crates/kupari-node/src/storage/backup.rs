@@ -1,5 +1,5 @@
 //! Backup and restore. A backup is a data directory without the index, which is derived, and with
-//! the archived history in its history file.
+//! the archived history in its history file. An incremental one refers to earlier backups for the start of it.
 //!
 //! Restoring is safe at any age, because replication treats every restarted node as possibly old.
 
@@ -21,12 +21,12 @@ use super::file::{
     create_directory, create_staging_directory, get_parent, is_corruption, is_existing_path,
     rename_path,
 };
-use super::history::HistoryFile;
+use super::history::{HistoryFile, IncrementWriter};
 use super::log::{EndRecordFile, LogFiles, LogScan};
 use super::recovery::join_logs;
 use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::verification::{read_history, read_newest_log, scan_intact_log, scan_log};
-use super::{BackupSummary, Identity, LagFlag, StorageError};
+use super::{BackupSummary, Identity, LagFlag, StorageError, get_history_position};
 use crate::ledger_link::copy_stored_cut;
 
 /// How long a backup waits for a running node to get in sync, as after an election or a restart.
@@ -38,6 +38,8 @@ const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct BackupOptions {
     /// Copies the newest readable state even if the node is not in sync or its log is damaged.
     pub allow_incomplete: bool,
+    /// An earlier backup of the same member, whose history is referred to instead of being copied.
+    pub base: Option<PathBuf>,
     /// Makes the backup fail, and leave nothing behind.
     pub cancellation: CancellationToken,
 }
@@ -83,14 +85,22 @@ pub fn create_backup(
     if output_directory.symlink_metadata().is_ok() {
         return Err(StorageError::AlreadyExists { path: output_directory.to_owned() });
     }
-    let BackupOptions { allow_incomplete, cancellation } = options;
+    let BackupOptions { allow_incomplete, base, cancellation } = options;
     let stored = if *allow_incomplete {
         read_own_log(data_directory, scan_log(data_directory)?, identity)?
     } else {
         read_complete_log(data_directory, identity, CopyPolicy::Refuse, cancellation)?
     };
     let staging = create_staging_directory(get_parent(output_directory))?;
-    let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
+    let summary = match base {
+        Some(base) => {
+            let base = (base.as_path(), read_base_end(base, identity)?);
+            let summary =
+                copy_increment(data_directory, &stored, base, staging.path(), cancellation)?;
+            write_log(&stored, identity, staging.path(), cancellation).map(|()| summary)?
+        }
+        None => copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?,
+    };
     // A node stores the cut before it logs the view that needs it, so the cut is read after the log.
     match copy_stored_cut(data_directory, staging.path(), membership) {
         Err(error) if *allow_incomplete && is_corruption(&error) => {
@@ -247,12 +257,48 @@ fn copy_verified(
     cancellation: &CancellationToken,
 ) -> io::Result<BackupSummary> {
     let output = HistoryFile::open(&destination.join(HISTORY_FILE), HistoryPosition::default())?;
-    let summary = read_history(source, stored, |encoded, next| {
+    let summary = read_history(source, stored, HistoryPosition::default(), |encoded, next| {
         check_cancellation(cancellation)?;
         output.append(encoded, next)
     })?;
     output.sync()?;
+    write_log(stored, identity, destination, cancellation).map(|()| summary)
+}
 
+/// Returns the end of the history in the backup `base`, which must belong to the member of `identity`.
+fn read_base_end(base: &Path, identity: Identity) -> Result<HistoryPosition, StorageError> {
+    let stored = read_own_log(base, scan_log(base)?, identity)?;
+    if !is_restored_log(base, &stored)? {
+        return Err(io::Error::other(format!("{} is not a backup", base.display())).into());
+    }
+    Ok(get_history_position(&stored)?)
+}
+
+/// Writes the history of `stored` in `source` that `base` lacks to `destination`, checking its checksums.
+fn copy_increment(
+    source: &Path,
+    stored: &StoredLog,
+    base: (&Path, HistoryPosition),
+    destination: &Path,
+    cancellation: &CancellationToken,
+) -> io::Result<BackupSummary> {
+    let end = get_history_position(stored)?;
+    let input = HistoryFile::open_read_only(&source.join(HISTORY_FILE), end)?;
+    let mut output = IncrementWriter::new(destination, base, (&input, end))?;
+    let summary = read_history(source, stored, output.get_start(), |encoded, next| {
+        check_cancellation(cancellation)?;
+        output.append_entry(encoded, next)
+    })?;
+    output.finish().map(|()| summary)
+}
+
+/// Completes the backup in `destination` with `stored`, which is marked as restored.
+fn write_log(
+    stored: &StoredLog,
+    identity: Identity,
+    destination: &Path,
+    cancellation: &CancellationToken,
+) -> io::Result<()> {
     directory::write_format_version(destination)?;
     write_restore_marker(destination, stored)?;
     for file_index in 0..LOG_FILES.len() {
@@ -260,8 +306,7 @@ fn copy_verified(
         let files = LogFiles::create(destination, file_index, number, identity, stored)?;
         EndRecordFile::create(destination, files.get_end())?;
     }
-    check_cancellation(cancellation)?;
-    Ok(summary)
+    check_cancellation(cancellation)
 }
 
 pub(super) fn check_cancellation(cancellation: &CancellationToken) -> io::Result<()> {

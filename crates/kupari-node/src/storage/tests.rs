@@ -6,6 +6,7 @@ mod corruption;
 mod crashes;
 mod differential;
 pub(super) mod disk;
+mod increment;
 mod intact_data;
 mod lost_writes;
 mod model;

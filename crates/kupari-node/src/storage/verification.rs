@@ -36,7 +36,7 @@ pub fn verify_directory(directory: &Path) -> Result<(Identity, BackupSummary), S
         let cause = format!("{} is missing or corrupt", directory.join(FORMAT_FILE).display());
         return Err(StorageError::Damaged { cause });
     }
-    Ok((owner, read_history(directory, &stored, |_, _| Ok(()))?))
+    Ok((owner, read_history(directory, &stored, HistoryPosition::default(), |_, _| Ok(()))?))
 }
 
 /// Returns the error with which the node `identity` would refuse to open `directory`. A node creates
@@ -87,17 +87,18 @@ pub(super) fn read_newest_log(
     }
 }
 
-/// Passes each verified entry that the snapshot of `stored` includes, and its end, to `visit_entry`.
+/// Passes each verified entry from `start` that the snapshot of `stored` includes, and its end, to `visit_entry`.
 pub(super) fn read_history(
     source: &Path,
     stored: &StoredLog,
+    start: HistoryPosition,
     mut visit_entry: impl FnMut(&[u8], HistoryPosition) -> io::Result<()>,
 ) -> io::Result<BackupSummary> {
     // The history before the snapshot's position was durable before the snapshot. Should a running
     // node replace it meanwhile, the chained checksums do not lead to `end`.
     let end = get_history_position(stored)?;
     let input = HistoryFile::open_read_only(&source.join(HISTORY_FILE), end)?;
-    let mut position = HistoryPosition::default();
+    let mut position = start;
     while position != end {
         let (encoded, next) = match input.read(position, end) {
             // A running node has archived the frame since its catalog was read.

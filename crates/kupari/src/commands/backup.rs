@@ -19,6 +19,9 @@ pub struct Args {
     /// The directory to create, in an existing parent. It holds no keys and no configuration.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
+    /// Write an incremental backup, which needs this earlier one and its own bases to be restored.
+    #[arg(long, value_name = "PREVIOUS")]
+    base: Option<PathBuf>,
     /// Copy the newest readable state even if the node is not in sync or its log is damaged.
     #[arg(long)]
     allow_incomplete: bool,
@@ -42,6 +45,7 @@ pub fn run(args: Args) -> Result<()> {
     let summary = run_interruptible(move |cancellation| {
         let options = BackupOptions {
             allow_incomplete: args.allow_incomplete,
+            base: args.base,
             cancellation: cancellation.clone(),
         };
         let directory = &setup.config.data_directory;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::file::{DataFile, describe_error, is_corruption, replace_file};
+use crate::storage::file::{DataFile, describe_error, get_parent, is_corruption, replace_file};
 
 /// Whole frames of the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub(super) struct Segment {
     pub path: PathBuf,
     pub start_offset: u64,
     pub end_offset: u64,
+    /// Whether the file belongs to a backup. The stored `path` is then relative to the catalog's directory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_backup: bool,
 }
 
 /// The segments, which are contiguous from offset 0.
@@ -25,12 +28,20 @@ pub(super) struct Segment {
 pub(super) struct Catalog(pub Vec<Segment>);
 
 impl Segment {
+    pub fn in_backup(path: PathBuf, offsets: std::ops::Range<u64>) -> Self {
+        Self { path, start_offset: offsets.start, end_offset: offsets.end, is_in_backup: true }
+    }
+
     /// Opens the file and passes it to `operation`. Only wrong or truncated contents count as corruption.
     pub fn read_with<T>(
         &self,
         operation: impl FnOnce(&DataFile) -> io::Result<T>,
     ) -> io::Result<T> {
-        let file = DataFile::open_read_only(&self.path).map_err(create_archive_error)?;
+        let file =
+            DataFile::open_read_only(&self.path).map_err(|error| match self.is_in_backup {
+                true => io::Error::other(format!("an incremental backup needs its bases: {error}")),
+                false => create_archive_error(error),
+            })?;
         operation(&file).map_err(|error| {
             if is_corruption(&error) { error } else { create_archive_error(error) }
         })
@@ -62,10 +73,15 @@ impl Catalog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
             result => {
                 let bytes = result.map_err(describe_error("read", path));
-                let catalog: Self = serde_json::from_slice(&bytes.map_err(create_archive_error)?)
-                    .map_err(|error| {
+                let mut catalog: Self = serde_json::from_slice(
+                    &bytes.map_err(create_archive_error)?,
+                )
+                .map_err(|error| {
                     create_archive_error(format_args!("cannot parse {}: {error}", path.display()))
                 })?;
+                for segment in catalog.0.iter_mut().filter(|segment| segment.is_in_backup) {
+                    segment.path = get_parent(path).join(&segment.path);
+                }
                 catalog.check_offsets(path).map(|()| catalog)
             }
         }

@@ -179,7 +179,7 @@ impl ArchiveTask {
             format!("{}{:016x}", format_name_prefix(start_offset, end_offset), position.checksum);
         let path = self.directory.join(name);
         rename_path(temporary.path(), &path)?;
-        Ok(Some(Segment { path, start_offset, end_offset }))
+        Ok(Some(Segment { path, start_offset, end_offset, is_in_backup: false }))
     }
 
     fn remove_partial_files(&self) -> io::Result<()> {

@@ -10,7 +10,9 @@ use kupari_types::encoding::decode;
 
 use super::archive::{Catalog, Segment, create_archive_error};
 use crate::storage::directory::CATALOG_FILE;
-use crate::storage::file::{DataFile, create_corruption_error, is_corruption, is_media_error};
+use crate::storage::file::{
+    DataFile, create_corruption_error, get_parent, is_corruption, is_media_error,
+};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -53,7 +55,14 @@ impl HistoryFile {
     /// Opens the file for appending at `end`. Whatever follows `end` was possibly never synced,
     /// so it is not read but overwritten.
     pub fn open(path: &Path, end: HistoryPosition) -> io::Result<Self> {
-        Self::new(DataFile::open(path)?, end)
+        let file = Self::new(DataFile::open(path)?, end)?;
+        if file.is_increment() {
+            let directory = get_parent(path).display();
+            return Err(io::Error::other(format!(
+                "{directory} is an incremental backup; install it with kupari restore"
+            )));
+        }
+        Ok(file)
     }
 
     /// Opens the file for reading up to `end`, while another process may append and archive.
@@ -97,6 +106,11 @@ impl HistoryFile {
         let Some(Segment { start_offset, .. }) = segment else { return Ok(()) };
         let start = self.read_position(start_offset)?;
         self.verify_frames(start, UNKNOWN_END, offset - start_offset).map(drop)
+    }
+
+    /// Returns whether this is the history of an incremental backup, all of which is in segments.
+    fn is_increment(&self) -> bool {
+        self.lock_catalog().0.iter().any(|segment| segment.is_in_backup)
     }
 
     fn lock_buffer(&self) -> MutexGuard<'_, WriteBuffer> {
@@ -153,7 +167,9 @@ impl HistoryFile {
         if position.offset < HistoryPosition::FRAME_OVERHEAD {
             return Ok(position == HistoryPosition::default());
         }
-        if position.offset > self.file.get_length()? {
+        let length =
+            if self.is_increment() { self.get_archived_bytes() } else { self.file.get_length()? };
+        if position.offset > length {
             return Ok(false);
         }
         Ok(self.read_position(position.offset)? == position)

@@ -20,7 +20,7 @@ use crate::storage::{
     StorageError, verify_directory,
 };
 
-static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 0));
+pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 0));
 
 pub fn create_backup(
     source: &Path,
@@ -47,7 +47,7 @@ pub fn restore_backup(
 }
 
 /// Asserts that `data_directory` holds a state of `model`, and returns its index.
-fn find_state_index(data_directory: &Path, model: &Model) -> usize {
+pub fn find_state_index(data_directory: &Path, model: &Model) -> usize {
     let (mut node, mut model) = (TestNode::open(data_directory).unwrap(), model.clone());
     assert_eq!(node.repair, None);
     let index = model.adopt_recovered_state(&node);

@@ -66,6 +66,38 @@ async fn member_that_lost_every_disk_continues_from_a_backup() {
 }
 
 #[tokio::test]
+async fn member_that_lost_every_disk_continues_from_an_increment_of_a_siblings_backup() {
+    let mut scenario = Scenario::start(THREE_NODE_MEMBER).await;
+    let (nodes, mut backups) = (scenario.list_nodes(), Vec::<std::path::PathBuf>::new());
+    let has_own_history = |backup: &Path| {
+        let mut entries = fs::read_dir(backup).unwrap().map(Result::unwrap);
+        entries.any(|it| {
+            it.file_name().to_string_lossy().starts_with("history")
+                && it.metadata().unwrap().len() > 0
+        })
+    };
+    // The history counts from the first snapshot on. Two backups must each hold a part of it.
+    while backups.iter().filter(|backup| has_own_history(backup)).count() < 2 {
+        scenario.add_early_payments().await;
+        let backup = scenario.cluster.directory().join(format!("backup-{}", backups.len()));
+        let mut arguments = vec!["backup"];
+        arguments
+            .extend(backups.last().into_iter().flat_map(|base| ["--base", base.to_str().unwrap()]));
+        arguments.push("--output-directory");
+        let node = nodes[backups.len() % nodes.len()];
+        expect_success(run_for_node(&scenario.cluster, node, &arguments, &backup).await);
+        backups.push(backup);
+    }
+    let (cluster, latest) = (&scenario.cluster, backups.last().unwrap());
+    assert_eq!(fs::metadata(latest.join("history")).unwrap().len(), 0);
+    cluster.wipe(&nodes).unwrap();
+    expect_success(run_for_node(cluster, nodes[1], VERIFY, latest).await);
+    expect_success(run_for_node(cluster, nodes[1], RESTORE, latest).await);
+    cluster.restart_and_wait(&nodes).await;
+    scenario.run_under_load(async {}).await;
+}
+
+#[tokio::test]
 async fn backup_and_restore_name_the_cause_of_each_refusal() {
     let cluster = &Cluster::start(4).await;
     let (node, other_node) = (NodeId::new(0, 0), NodeId::new(1, 0));
