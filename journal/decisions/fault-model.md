@@ -13,6 +13,7 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A member that loses every disk forgets `listed_invoices` | The list is metadata, which by definition never leaves the member, and it holds only what exceeds the texts that the payee stores. No copy remains. Refusing such a transaction would avoid the loss only by refusing valid files. |
 | An unquoted delimiter in a CSV text changes the amount | `Invoices 998,1000,1250` is also a valid row with the amount 1000. Equal bytes cannot give two results, so a parser can only refuse the valid file too. A control total adds the missing information. |
 | A row with only an id is paid again under a rewritten id of the same format | `01/02/2027` and `02/01/2027`, or two 18-digit numbers that end in `345` and `000`, are also the ids of two legitimate payments of one fee. The rows and the history are equal in both cases, so a rule can only stop both. The 35-day window does that for equal memos, at the price of an override for weekly fees. Without that limit, or within a file, every recurring fee would stop. |
+| A proxy that decodes paths turns the cancellation of `a/` into that of `a` | The node receives equal bytes for both, so it could refuse the first only by refusing every cancellation of `a`. New ids cannot have that form. A client knows the id that it meant, so `kupari cancel` compares it with the result of a lookup first. |
 | An instruction in a title or a note is ignored | Text that forbids a payment is an open set, and so are company names and harmless notes. Stopping for every unknown text would stop every ordinary export. Dates have a shape, so those are found. |
 | A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
 | A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |

@@ -26,7 +26,8 @@ The clock runs gave max(1, f) sources offsets of 0.9 s to 49 hours in either dir
 - **Fixed: a paid id had the status `cancelled`.** Under data version 7, a member paid an id and lost its disk, and a cancellation of that id got 503.
   After an upgrade and a second disk loss, a retry and a cancellation both got 200 with `cancelled`. The backed-up hash had no uncertainty marker, and so counted as certain.
   Version 8 now hashes cancellations with another code, and the same steps give `possible_duplicate` and 409.
-- **Open: a sibling answers 404 during a requeue.** `known/sibling_lookup_before_requeue_gets_404` reproduces it.
+- **Fixed: a sibling answered 404 during a requeue.** Only the requeueing node knew of it. Every replication message now carries that fact, and the leader answers 503
+  for an unknown id until no node reports it (`known/sibling_lookup_before_requeue_gets_404`).
 - **Open: `kupari fault-test` reports a loss that the fault model allows.** With seed 7101, a member saved 19 payments to a payee that was cut off, and was wiped
   about 0.3 s after the partition ended. Both feeds had the right sum, but nobody had the ids. Searches then got 503, as documented, and the test never reconciles.
 

@@ -14,6 +14,7 @@ use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{
     AccountList, DepositList, DepositQuery, Outcome, Problem, SettlementQuery, TransactionStatus,
+    TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
@@ -220,6 +221,15 @@ impl LedgerClient {
     pub async fn list_deposits(&self, query: &DepositQuery) -> Result<DepositList, LedgerError> {
         let request = self.connection.create_get_request("deposits").query(query);
         self.fetch_statement(request, |answer: &DepositList| answer.query == *query).await
+    }
+
+    /// Returns the verified ids of the deposits and credits that `query` selects.
+    pub async fn list_transfer_ids(
+        &self,
+        query: &TransferIdQuery,
+    ) -> Result<TransferIdList, LedgerError> {
+        let request = self.connection.create_get_request("transfer-ids").query(query);
+        self.fetch_statement(request, |answer: &TransferIdList| answer.query == *query).await
     }
 
     /// Returns the verified settlements that `query` selects, newest first.

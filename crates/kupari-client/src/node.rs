@@ -163,6 +163,17 @@ impl NodeClient {
 
     /// Cancels the queued payment `id`.
     pub async fn cancel_payment(&self, id: &str) -> Result<Payment, NodeError> {
+        // Only earlier versions accepted outer slashes. A proxy that decodes paths removes them, and the
+        // node would cancel another id. A lookup shows that without any effect.
+        if id.trim_matches('/') != id {
+            let found_id = self.get_payment(id).await?.id;
+            if found_id.trim_matches('/') == found_id {
+                return Err(NodeError::InvalidArgument(format!(
+                    "the id {id:?} reaches the node as {found_id:?}, so nothing was cancelled; call \
+                     the node without the proxy that decodes paths"
+                )));
+            }
+        }
         fetch_json(self.create_request(Method::POST, &["v1", "payments", id, "cancel"])).await
     }
 

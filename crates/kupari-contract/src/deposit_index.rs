@@ -1,9 +1,12 @@
-//! Each member's deposits, for a member whose feed lacks some that no view lists any more.
+//! Each member's deposits, for a member whose feed lacks some that no view lists any more, and the
+//! ids of its transfers.
 
 use std::sync::Arc;
 
 use kupari_types::Membership;
-use kupari_types::ledger::api::{DepositList, DepositQuery, DepositTotal, MAX_DEPOSIT_LIMIT};
+use kupari_types::ledger::api::{
+    DepositList, DepositQuery, DepositTotal, MAX_DEPOSIT_LIMIT, TransferIdList, TransferIdQuery,
+};
 use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
 
 /// The deposits in a prefix of [`Contract::transfers`](crate::Contract::transfers). A clone shares them.
@@ -12,6 +15,8 @@ pub struct DepositIndex {
     transfer_count: usize,
     /// By member, oldest first.
     deposits: Vec<Arc<Vec<DepositTotal>>>,
+    /// The deposits and credits by member, oldest first.
+    transfers: Vec<Arc<Vec<WalletTransfer>>>,
 }
 
 impl DepositIndex {
@@ -24,6 +29,10 @@ impl DepositIndex {
     ) {
         self.deposits.resize_with(membership.registry.account_count(), Arc::default);
         let transfers = &transfers[std::mem::replace(&mut self.transfer_count, transfers.len())..];
+        self.transfers.resize_with(self.deposits.len(), Arc::default);
+        for transfer in transfers {
+            Arc::make_mut(&mut self.transfers[transfer.member.index()]).push(*transfer);
+        }
         let is_deposit = |transfer: &&WalletTransfer| transfer.kind == TransferKind::Deposit;
         let mut known_totals = Vec::from_iter(membership.registry.accounts().map(|member| {
             let opening_deposit = membership.config.genesis().members[member.index()].deposit_minor;
@@ -64,6 +73,14 @@ impl DepositIndex {
         let page = deposits[start..].iter().take(MAX_DEPOSIT_LIMIT).copied();
         let deposits = page.take_while(|deposit| deposit.height <= query.block_height).collect();
         Some(DepositList { query, deposits })
+    }
+
+    /// Answers `query`, unless its member is out of range.
+    pub fn list_transfer_ids(&self, query: TransferIdQuery) -> Option<TransferIdList> {
+        let transfers = self.transfers.get(query.member.index())?.iter();
+        let selected = transfers.filter(|transfer| transfer.amount == query.amount);
+        let ids = selected.map(|transfer| (transfer.kind, transfer.id)).collect();
+        Some(TransferIdList { query, ids })
     }
 }
 

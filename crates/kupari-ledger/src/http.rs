@@ -30,7 +30,9 @@ use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::api::{DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery};
+use kupari_types::ledger::api::{
+    DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
+};
 use kupari_types::ledger::{
     BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer, TimeAnswer,
 };
@@ -112,6 +114,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/updates", post(updates::get_update))
         .route("/v1/blocks/{height}", get(get_block))
         .route("/v1/deposits", get(list_deposits))
+        .route("/v1/transfer-ids", get(list_transfer_ids))
         .route("/v1/settlements", get(list_settlements))
         .route("/v1/transactions/{id}", get(get_transaction))
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
@@ -217,6 +220,15 @@ async fn list_deposits(
         return Err(ApiError::LostBlock(query.block_height));
     }
     let list = (publication.deposits.list_deposits(query))
+        .ok_or_else(|| create_member_error(server.shared.membership.registry.account_count()))?;
+    Ok(create_signed_response(&server.shared, list))
+}
+
+async fn list_transfer_ids(
+    State(server): ServerState,
+    query: Result<Query<TransferIdQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let list = (server.shared.get_publication().deposits.list_transfer_ids(query?.0))
         .ok_or_else(|| create_member_error(server.shared.membership.registry.account_count()))?;
     Ok(create_signed_response(&server.shared, list))
 }

@@ -131,6 +131,8 @@ pub(crate) struct Clients {
     cancellations: Cancellations,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
+    /// Whether a node of the member has yet to return the payments of a discarded log.
+    pub is_requeue_pending: bool,
 }
 
 /// Until its skip is certified, the member cannot know which ids it has paid. What it receives does
@@ -478,6 +480,10 @@ impl Clients {
         let result = result.and_then(|result| match result {
             Err(RequestError::NotFound) if is_cancellation => {
                 find_alias_payment(step, committed, id)
+            }
+            Err(RequestError::NotFound) if self.is_requeue_pending => {
+                let reason = "one of its nodes to requeue the payments of a discarded log";
+                Ok(Err(RequestError::NotReady(reason.to_owned())))
             }
             result => Ok(result),
         });

@@ -68,16 +68,18 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// `first_index` is the index of the first entry of `term`.
+    /// `first_index` is the index of the first entry of `term`. `uncommitted_entries` are what the
+    /// log before it has yet to add to the history.
     pub fn new(
         options: StepOptions,
         signer: Arc<dyn Signer>,
         term: Term,
         first_index: u64,
+        uncommitted_entries: &[HistoryEntry],
     ) -> Self {
         let mut step = Step::new(options, Gate::new(signer, first_index));
         report_due_rollback(&mut step);
-        migration::upgrade_state(&mut step);
+        migration::upgrade_state(&mut step, uncommitted_entries);
         let member_count = step.membership.registry.account_count();
         Self {
             term,
@@ -302,6 +304,7 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<bool> {
         self.clients.held_answers.is_sole_writer = replica.is_sole_writer();
+        self.clients.is_requeue_pending = replica.is_requeue_pending();
         let step = &mut self.step;
         let actions = step.gate.release(&step.membership, replica, committed.applied_index);
         let has_actions = !actions.is_empty();

@@ -213,6 +213,12 @@ impl<H: HistoryStore> Node<H> {
         self.replica.take_is_log_outranked()
     }
 
+    /// Notes whether the caller has yet to requeue the payments of a discarded log. Until it has, no node
+    /// of the member reports an id as unknown.
+    pub fn set_requeueing(&mut self, is_requeueing: bool) {
+        self.replica.set_requeueing(is_requeueing);
+    }
+
     /// Returns this node's promise to exclude a sibling.
     pub fn get_exclusion(&self) -> Option<Exclusion> {
         self.replica.get_exclusion()
@@ -526,7 +532,8 @@ impl<H: HistoryStore> Node<H> {
             now: self.now,
         };
         let leader =
-            self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
+            Leader::new(options, self.signer.clone(), term, last_index, &inherited_history);
+        let leader = self.leader.insert(leader);
         leader.set_session_tag(SessionTag::new(&self.options));
         leader.set_feed_stalls(self.feed_stalls.clone());
         leader.set_height_bound(self.height_poller.bound);

@@ -19,6 +19,8 @@ pub struct Message {
     pub(crate) fitness: Fitness,
     /// The sender asks the recipient to connect to the other members.
     pub(crate) needs_standby: bool,
+    /// The sender has a discarded log whose payments it has yet to return to the queue.
+    pub(crate) is_requeueing: bool,
     /// The sender has no uplink, and asks the recipient to send this to the witnesses.
     pub(crate) relayed_request: Option<WitnessRequest>,
     pub(crate) ledger_relay: LedgerRelay,

@@ -101,6 +101,8 @@ struct Sibling {
     is_link_closed: bool,
     is_stopped: bool,
     is_learner: bool,
+    /// From its latest message, however old that is.
+    is_requeueing: bool,
     has_different_replicas: bool,
     pre_vote: Option<PreVote>,
     comparison: Comparison,
@@ -130,6 +132,7 @@ pub struct Replica {
     log_origin: LogOrigin,
     /// Whether a vote may let a restored log replace this intact one, until the caller has asked.
     is_log_outranked: bool,
+    is_requeueing: bool,
     /// The index that must be durable before the disk is as intact as `log_origin` says.
     intact_index: u64,
     /// This process accepts nothing from a lower term.
@@ -176,6 +179,7 @@ impl Replica {
             log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
             intact_index: 0,
             is_log_outranked: false,
+            is_requeueing: false,
             promised: last.term,
             highest_ballot: last.term.ballot,
             highest_number: last.term.number,

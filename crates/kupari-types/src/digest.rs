@@ -43,6 +43,7 @@ pub enum Domain {
     LedgerCertificate = 29,
     Registration = 30,
     LedgerTime = 31,
+    LedgerTransferIds = 34,
     GenesisConfirmation = 35,
     Bundle = 40,
     RelayRanking = 41,

@@ -1,5 +1,6 @@
 //! How a command sends transactions to the ledger directly, with no node running.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,9 @@ use kupari_node::storage::{
 use kupari_protocol::MemberState;
 use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction};
-use kupari_types::{AccountId, Membership};
+use kupari_types::ledger::api::TransferIdQuery;
+use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction, TransferKind};
+use kupari_types::{AccountId, Digest, Membership};
 use tokio_util::sync::CancellationToken;
 
 /// How long a running node's heartbeats may delay the first submission.
@@ -111,6 +113,22 @@ impl<'a> LedgerSession<'a> {
         let (update, mut heads) = (self.call_ledger(get_update).await?, LedgerHeads::default());
         heads.insert_entries(&update.entries);
         Ok((update.view, heads))
+    }
+
+    /// Returns the ids of the credits of `amount` to `credited_member`, or else of the sender's deposits.
+    pub async fn list_transfer_ids(
+        &self,
+        credited_member: Option<AccountId>,
+        amount: u64,
+    ) -> Result<HashSet<Digest>> {
+        let (member, kind) = match (credited_member, self.sender) {
+            (Some(member), _) => (member, TransferKind::Credit),
+            (None, Sender::Member(member, _)) => (member, TransferKind::Deposit),
+            (None, Sender::Outsider) => return Ok(HashSet::new()),
+        };
+        let query = TransferIdQuery { member, amount };
+        let list = self.call_ledger(async || self.client.list_transfer_ids(&query).await).await?;
+        Ok(list.ids.into_iter().filter(|entry| entry.0 == kind).map(|entry| entry.1).collect())
     }
 
     /// Returns the height of the block that shows the effect of `transaction`.

@@ -1,5 +1,5 @@
 # fixed:
-# open: --upgrade
+# fixed: --upgrade
 """A deposit id moves funds twice if it is repeated in another Unicode normal form. With --control, both are NFC.
 
 With --upgrade, KUPARI_OLD_BINARY makes the first deposit, whose id is neither NFC nor NFD.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """While one node requeues its discarded log, its sibling answers 404 for a payment of that log.
 
 One node of a pair loses its history and its index, and the other its disk. The member has only received payments, so no forgotten id

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """After an upgrade and a reported rollback, a saved withdrawal has the status `cancelled`, which means never paid.
 
 Needs KUPARI_OLD_BINARY. Under it, a trio's leader logs a cancellation that it cannot commit. The trio restarts without that disk, pays the

@@ -114,6 +114,17 @@ impl Replica {
         std::mem::take(&mut self.is_log_outranked)
     }
 
+    /// Notes whether this node has a discarded log whose payments it has yet to return to the queue.
+    /// Every message carries that, so a leader knows it before this node has voted for it or followed it.
+    pub fn set_requeueing(&mut self, is_requeueing: bool) {
+        self.is_requeueing = is_requeueing;
+    }
+
+    /// Returns whether this node or a sibling has such a log.
+    pub fn is_requeue_pending(&self) -> bool {
+        self.is_requeueing || self.siblings.values().any(|sibling| sibling.is_requeueing)
+    }
+
     /// Makes the log intact, and the disk too once `intact_index` is durable.
     pub(super) fn mark_log_intact(&mut self, intact_index: u64) {
         if self.log_origin != LogOrigin::Intact {

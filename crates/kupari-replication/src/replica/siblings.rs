@@ -32,6 +32,7 @@ impl Replica {
         (sibling.heard_ms, sibling.last_message_ms) = (now_ms, now_ms);
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         sibling.is_learner = !sender.is_voter;
+        sibling.is_requeueing = message.is_requeueing;
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
         if is_new_boot || matches!(body, Body::Append(_) | Body::Ack(_)) {
             sibling.pre_vote = None;
@@ -169,6 +170,7 @@ impl Replica {
             record: self.register.highest,
             fitness: self.get_fitness(),
             needs_standby: self.needs_standby(),
+            is_requeueing: self.is_requeueing || self.is_log_outranked,
             relayed_request: relayed_call.map(|call| call.request),
             ledger_relay: self.create_ledger_relay(to),
             body,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{AccountStatus, AccountView, BlockId, LedgerStatement, LedgerView};
+use super::{AccountStatus, AccountView, BlockId, LedgerStatement, LedgerView, TransferKind};
 use crate::{AccountId, Digest, Domain, Membership};
 
 /// The longest time for which the ledger holds a long poll.
@@ -205,6 +205,31 @@ pub struct DepositList {
 
 impl LedgerStatement for DepositList {
     const DOMAIN: Domain = Domain::LedgerDeposits;
+}
+
+/// The query of `GET /v1/transfer-ids`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct TransferIdQuery {
+    /// The index of the member that has deposited or was credited.
+    pub member: AccountId,
+    /// Selects the transfers of this many minor units.
+    pub amount: u64,
+}
+
+/// The answer to `GET /v1/transfer-ids`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransferIdList {
+    /// The request.
+    pub query: TransferIdQuery,
+    /// The kind and id of each transfer that it selects, oldest first.
+    pub ids: Vec<(TransferKind, Digest)>,
+}
+
+impl LedgerStatement for TransferIdList {
+    const DOMAIN: Domain = Domain::LedgerTransferIds;
 }
 
 /// A transaction and its outcome.

@@ -1,16 +1,19 @@
 //! `kupari deposit`.
 
+mod spellings;
+
 use std::time::Duration;
 
 use anyhow::Result;
 use kupari_client::LedgerError;
 use kupari_client::amount::{format_decimal, parse_decimal};
+use kupari_types::AccountId;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::text::{decompose_text, normalize_text};
-use kupari_types::{AccountId, Digest, Domain};
+use kupari_types::text::{decompose_text, may_have_equivalent, normalize_text};
 use serde_json::json;
 
 use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
+use spellings::{compute_id_digest, find_used_spelling};
 
 /// How long the account's status may delay the output of a confirmed deposit.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +52,12 @@ impl TransferArgs {
         let id = self.id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
         // Printed first, so that an interrupted command can be repeated safely.
         eprintln!("submitting the {kind} with --id {id:?}");
-        let transaction = create_transaction(credited_member, &id, self.amount);
+        let mut spelling = id.clone();
+        if may_have_equivalent(&id) {
+            let used_ids = session.list_transfer_ids(credited_member, self.amount).await?;
+            spelling = find_used_spelling(&id, &used_ids)?.unwrap_or(spelling);
+        }
+        let transaction = create_transaction(credited_member, &spelling, self.amount);
         let height = session.execute_transaction(&transaction).await.map_err(|error| {
             let context = match error.downcast_ref() {
                 Some(LedgerError::Rejected { .. }) => format!("{kind} {id:?} is rejected"),
@@ -73,7 +81,7 @@ impl TransferArgs {
 
 fn create_transaction(credited_member: Option<AccountId>, id: &str, amount: u64) -> Transaction {
     let spellings = [normalize_text(id), id.into(), decompose_text(id)];
-    let ids = spellings.map(|spelling| Digest::compute(Domain::DepositId, &spelling.into_owned()));
+    let ids = spellings.map(|spelling| compute_id_digest(&spelling));
     match credited_member {
         _ if ids != [ids[0]; 3] => Transaction::AliasedTransfer { credited_member, ids, amount },
         Some(member) => Transaction::Credit { id: ids[0], member, amount },

@@ -55,7 +55,8 @@ impl Fixture {
         let state = MemberState::new(&membership, member);
         let ids = IdRegistry::new(state.outbox(), &[]);
         let options = StepOptions { membership, member, tuning, state, ids, rng, now };
-        let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
+        let mut leader =
+            Leader::new(options, self.network.keys[0].clone(), Default::default(), 1, &[]);
         leader.chain = Chain::from_test_step(&leader.step);
         let mut peers = Vec::from_iter(self.network.membership.registry.accounts().skip(1));
         peers.iter().for_each(|&peer| leader.step.peers.set_connected(peer, true));
