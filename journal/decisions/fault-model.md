@@ -17,6 +17,7 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | An instruction in a title or a note is ignored | Text that forbids a payment is an open set, and so are company names and harmless notes. Stopping for every unknown text would stop every ordinary export. Dates have a shape, so those are found. |
 | A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
 | A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |
+| A trio with two empty disks reports a rollback after its third node restarts | In one run, node 2 was never filled and node 0 lost its disk. In another, node 1's disk hung, node 2 returned and committed with node 0, and both lost their disks. Node 1 restarts from the same bytes beside two empty disks, and only the second run lost writes. Telling them apart needs a write on the hung disk before the other two continue, or a record outside the member for each exclusion and a quorum of members for each such recovery. Either stops a trio with two healthy nodes, in order to spare a warning to one with two empty disks, which assumption 3 excludes. |
 | A machine that hears too few others dates an event or a settlement by its wrong clock | It has no second clock. A ledger that waited for one would end settlement by a single member. Later settlements cannot return to the true date, because a statement of tomorrow has made today `complete`, and clients have booked that day. |
 | Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |
 | Reboots during a ledger outage stop payments | After a reboot only the wall clock could bound the age of the ledger's view, and a wrong wall clock must not let released funds be spent. |

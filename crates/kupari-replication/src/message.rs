@@ -82,7 +82,7 @@ pub(crate) struct Append {
     pub promotion_index: Option<u64>,
     /// The follower needs a snapshot unless it matches the leader's log up to this index.
     pub required_index: u64,
-    /// The promise that the follower must keep from this round on.
+    /// The promise that the follower must keep from this round on, or that excludes the follower.
     pub exclusion: Option<Exclusion>,
 }
 

@@ -103,6 +103,8 @@ struct Sibling {
     is_learner: bool,
     /// From its latest message, however old that is.
     is_requeueing: bool,
+    /// It is a learner whose log is empty, restored or partly refilled.
+    is_unfilled: bool,
     has_different_replicas: bool,
     pre_vote: Option<PreVote>,
     comparison: Comparison,

@@ -9,11 +9,8 @@
 **Fix.** A node that outranks its sibling but may not claim sends its state instead of a pre-vote. The registered writer then resumes alone, as it does when the sibling is unreachable.
 To the election this is a lost message, so no safety rule changes.
 
-**Cost.** Such a recovery does not use the hung node's log. As with a sibling that is down, an old copy of the writer's disk that is not recognized as one is then not corrected from that log.
+**An empty or old disk of the writer.** That fix left two faults. With an empty disk the writer could not resume, and the member waited for the hung disk. With an unnoticed old copy it resumed, and dropped
+the entries in the hung node's memory. The hung node now claims without a durable log if that cannot lose anything: its disk already has the sibling's last entry, or the sibling lacks an entry that is known to be committed.
+It commits nothing, refills the sibling from memory, and hands over because its disk is slow. If its disk lacks some of the sibling's entries, the claim is a rollback, so a crash before the refill is reported.
 
-**What remains.** If the healthy node is not the registered writer and does not outrank the hung one, the recovery still waits for the hung disk, which may have the only complete log.
-
-**Tests.** `sole_writer_resumes_after_a_restart_while_its_sibling_has_a_stalled_disk` and the scenario `known/hung_disk_blocks_sole_writer`.
-
-**Expected failures.** That scenario shows the remaining wait with `--empty-disk`. A restart of both nodes did not, because the hung node's log was durable.
-The old copy has no test.
+**Tests.** `sole_writer_resumes_after_a_restart_while_its_sibling_has_a_stalled_disk`, `sole_writers_old_or_empty_disk_is_refilled_from_a_sibling_with_a_stalled_disk` and the scenario `known/hung_disk_blocks_sole_writer`.

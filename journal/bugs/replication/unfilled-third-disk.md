@@ -21,5 +21,12 @@ Neither was built.
 **Tests.** `loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_write` and the scenario `known/unfilled_third_disk_reports_rollback`.
 The simulator requires the member to stay intact through such a disk loss if the remaining node has an agreed exclusion. It permits a rollback only without one, or once that node crashes before a sibling is refilled.
 
-**A second remainder (open).** After the interval clock was merged, the simulator's case in which the follower loses its disk reported a rollback without a restart.
-From reading only: if the unfilled node returns before the leader notices its partner's restart, `advance_exclusion` clears `is_agreed`. The case is unchanged, and is now an expected failure.
+**The same report without a restart.** The simulator's case in which the follower loses its disk failed in 12 of 30 seeds. The leader released the exclusion as soon as the unfilled node
+answered. From then until that node was refilled, nothing showed that either remaining log was complete by itself. So the window was not a race of a few milliseconds: it lasted for the whole refill, and for either disk.
+
+An excluded node with an empty or restored log is now admitted, refilled and promoted under the exclusion, and released only as a voter. The model of three nodes has that admission.
+The cost is that the trio waits for its second node if that dies during the refill, as it does while the third is down. A node that returns with its log is still released at once.
+`loss_of_either_disk_is_no_rollback_at_any_step_of_an_excluded_nodes_refill` loses each disk at each of 40 steps.
+
+The case with a restart is in [the fault model](../../decisions/fault-model.md). A third design was considered for it: a durable exclusion only of a node that was never filled. Every election, restore and change of the node
+list would have to keep or clear it, and a mistake there hides a true rollback.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # fixed:
-# open: --empty-disk
+# fixed: --empty-disk
 """A pair's sole writer does not resume after a restart while its sibling's disk hangs.
 
 Node 0's syncs hang, so node 1 writes alone. After node 1 restarts with its intact disk, each node waits for the other.

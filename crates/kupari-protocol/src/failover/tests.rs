@@ -41,7 +41,8 @@ impl WitnessMember {
     fn restart_node(&mut self, index: usize) {
         self.boot_count += 1;
         let siblings = (0..self.nodes.len() as u8).filter(|&other| usize::from(other) != index);
-        let node = self.nodes[index].insert(Witness::new(self.boot_count, siblings.collect()));
+        let node =
+            self.nodes[index].insert(Witness::new(self.boot_count << 32, siblings.collect()));
         node.load_table(self.disks[index].clone());
     }
 
@@ -175,9 +176,7 @@ fn partner_refills_a_wiped_node_with_what_it_confirmed_with_the_excluded_node() 
     assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(true, 5)]);
 }
 
-/// A known issue: the agreement does not wait for the exchange of tables.
 #[test]
-#[should_panic(expected = "a complete reply lacks a confirmed record")]
 fn witness_keeps_a_record_if_a_disk_is_lost_right_after_an_exclusion() {
     let mut member = WitnessMember::start(3);
     let disconnected = member.nodes[0].take();
@@ -190,6 +189,10 @@ fn witness_keeps_a_record_if_a_disk_is_lost_right_after_an_exclusion() {
     member.exclude_node(2);
     let replies = member.call_node(0, WitnessRequest::Prepare(6));
     assert!(!replies.contains(&(true, 0)), "a complete reply lacks a confirmed record");
+
+    member.restart_node(2);
+    member.nodes[1].as_mut().unwrap().handle_sibling_link();
+    assert_eq!(member.call_node(1, WitnessRequest::Prepare(6)), [(true, 5)]);
 }
 
 #[test]

@@ -6,7 +6,8 @@
 //! but a node may have come back with an old disk. So it first merges every sibling's copy.
 //!
 //! Two nodes of three that have excluded the third complete no request with it, and merge each other's
-//! copies once they agree on that. Either then has all that the other confirmed, and can refill it alone.
+//! copies once they agree on that. A node that has done so has all that the other confirmed, and can
+//! refill it alone. If the other restarts before that exchange, it needs the excluded node's copy too.
 //!
 //! A pair's sole writer merges nothing first, because a network of such nodes could otherwise never
 //! restart. If its disk was old, or all of a member's disks were, that member counts toward f for a
@@ -51,13 +52,17 @@ pub(crate) struct Witness {
     table: WitnessTable,
     boot_id: u64,
     siblings: Vec<ReplicaId>,
-    /// The siblings whose copies this node is fetching.
+    /// The siblings whose copies this process has not merged.
     unmerged_siblings: Vec<ReplicaId>,
     /// The table has every request that an earlier run of this node confirmed.
     is_merged: bool,
     /// A record has named this node as the sole writer since it last had a leader.
     is_registered_writer: bool,
     exclusion: Option<Exclusion>,
+    /// The table has every request that the partner in the agreed exclusion has confirmed.
+    has_partner_table: bool,
+    /// Identifies the fetches since the start or the latest change of the agreed exclusion.
+    fetch_nonce: u64,
     next_fetch_ms: u64,
     /// The number of changes to `table`, and how many of them are durable or being written.
     version: u64,
@@ -81,6 +86,8 @@ impl Witness {
             is_merged: siblings.is_empty(),
             is_registered_writer: false,
             exclusion: None,
+            has_partner_table: false,
+            fetch_nonce: boot_id,
             siblings,
             next_fetch_ms: 0,
             version: 0,
@@ -119,13 +126,19 @@ impl Witness {
     pub fn set_exclusion(&mut self, exclusion: Option<Exclusion>) {
         let previous = self.get_agreed_exclusion();
         self.exclusion = exclusion;
-        let Some(excluded) = self.get_agreed_exclusion() else { return };
-        if previous != Some(excluded) {
-            self.unmerged_siblings.retain(|&sibling| sibling == excluded);
-            self.unmerged_siblings
-                .extend(self.siblings.iter().filter(|&&sibling| sibling != excluded));
-            self.next_fetch_ms = 0;
+        if previous != self.get_agreed_exclusion() {
+            (self.has_partner_table, self.next_fetch_ms) = (false, 0);
+            self.fetch_nonce = self.fetch_nonce.wrapping_add(1);
         }
+    }
+
+    /// Iterates over the siblings whose copies this node still needs.
+    fn iter_awaited_siblings(&self) -> impl Iterator<Item = ReplicaId> {
+        let excluded = self.get_agreed_exclusion().filter(|_| !self.has_partner_table);
+        self.siblings.iter().copied().filter(move |sibling| {
+            !self.is_merged && self.unmerged_siblings.contains(sibling)
+                || excluded.is_some_and(|excluded| excluded != *sibling)
+        })
     }
 
     fn get_agreed_exclusion(&self) -> Option<ReplicaId> {
@@ -170,19 +183,27 @@ impl Witness {
         effects: &mut VecDeque<Effect>,
     ) {
         match message {
-            WitnessMessage::Fetch { boot_id } => {
-                let registers = self.table.registers.clone().into_iter().collect();
-                let answer = WitnessMessage::Registers { boot_id, registers };
+            WitnessMessage::Fetch { nonce } => {
+                let answer = WitnessMessage::Registers {
+                    nonce,
+                    registers: self.table.registers.clone().into_iter().collect(),
+                    is_merged: self.is_merged,
+                    has_partner_table: self.has_partner_table,
+                };
                 effects.push_back(create_sibling_send(from, answer));
             }
-            WitnessMessage::Registers { boot_id, registers } if boot_id == self.boot_id => {
+            WitnessMessage::Registers { nonce, registers, is_merged, has_partner_table }
+                if nonce == self.fetch_nonce =>
+            {
                 for (member, register) in registers {
                     self.merge_requests(member, register.iter_requests());
                 }
                 self.unmerged_siblings.retain(|&sibling| sibling != from);
-                let excluded = self.get_agreed_exclusion();
+                let is_from_partner =
+                    self.get_agreed_exclusion().is_some_and(|excluded| excluded != from);
                 self.is_merged |=
-                    self.unmerged_siblings.iter().all(|&sibling| Some(sibling) == excluded);
+                    self.unmerged_siblings.is_empty() || is_from_partner && has_partner_table;
+                self.has_partner_table |= is_from_partner && is_merged && self.is_merged;
             }
             _ if self.exclusion.is_some_and(|exclusion| exclusion.replica == from) => {}
             WitnessMessage::Store { boot_id, member, request, register } if self.is_merged => {
@@ -219,14 +240,14 @@ impl Witness {
         }
         if now_ms >= self.get_deadline_ms() {
             self.next_fetch_ms = now_ms + FETCH_INTERVAL_MS;
-            let fetch = WitnessMessage::Fetch { boot_id: self.boot_id };
-            let siblings = self.unmerged_siblings.iter();
-            effects.extend(siblings.map(|&sibling| create_sibling_send(sibling, fetch.clone())));
+            let fetch = WitnessMessage::Fetch { nonce: self.fetch_nonce };
+            let siblings = self.iter_awaited_siblings();
+            effects.extend(siblings.map(|sibling| create_sibling_send(sibling, fetch.clone())));
         }
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
-        if self.unmerged_siblings.is_empty() { u64::MAX } else { self.next_fetch_ms }
+        self.iter_awaited_siblings().next().map_or(u64::MAX, |_| self.next_fetch_ms)
     }
 
     fn merge_requests(

@@ -33,9 +33,15 @@ pub enum FailoverMessage {
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum WitnessMessage {
     /// Asks for all of the recipient's registers.
-    Fetch { boot_id: u64 },
-    /// The answer to that.
-    Registers { boot_id: u64, registers: Vec<(AccountId, Register)> },
+    Fetch { nonce: u64 },
+    /// The answer to that. If `is_merged`, it has every request that the sender's node has confirmed.
+    /// If `has_partner_table`, it also has those that its partner in an exclusion has confirmed.
+    Registers {
+        nonce: u64,
+        registers: Vec<(AccountId, Register)>,
+        is_merged: bool,
+        has_partner_table: bool,
+    },
     /// Asks the recipient to merge the `register` of `member`, which includes `request`.
     Store { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
     /// The result of that, once it is durable.

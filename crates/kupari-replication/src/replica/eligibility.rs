@@ -111,9 +111,19 @@ impl Replica {
     }
 
     /// Returns whether this node may not begin a recovery yet. A recovery takes the register from
-    /// the sibling, whose writes must be on this disk first.
+    /// the sibling, whose writes must be on this disk first, unless its log is known to be old.
     fn awaits_durable_log(&self) -> bool {
-        !self.is_current_voter() && self.log.get_durable_index() < self.log.get_last_index()
+        let mut pre_votes = self.siblings.keys().filter_map(|&replica| self.get_pre_vote(replica));
+        !self.is_current_voter()
+            && self.log.get_durable_index() < self.log.get_last_index()
+            && !pre_votes.any(|state| self.may_replace_log(&state))
+    }
+
+    /// Returns whether a recovery from this log may replace that of `sibling`, even if this disk
+    /// hangs. The sibling is then refilled from this node's memory, and takes over.
+    pub(super) fn may_replace_log(&self, sibling: &NodeState) -> bool {
+        sibling.last <= self.log.get_durable_position()
+            || sibling.last < self.log.get_committed_position()
     }
 
     /// Returns whether a pair's sibling would leave the claim to this node, which cannot make it yet.

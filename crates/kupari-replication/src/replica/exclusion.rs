@@ -8,7 +8,7 @@
 //! - An election in which the excluded node and a node that excludes it take part needs all votes.
 //!
 //! A voter that knows of its partner's promise, and has the entries from before it, holds every
-//! committed entry. It needs no third node to elect itself or to admit the partner's next process.
+//! committed entry. It needs no third node to elect itself or to admit the next process of either sibling.
 //! A node is released from its promise only by a message that shows that its partner has stopped
 //! relying on it: an append, the confirmation of a round, or a vote.
 
@@ -58,16 +58,19 @@ impl Replica {
         self.exclusion.is_some_and(|exclusion| exclusion.replica == replica)
     }
 
-    /// Excludes `follower` once it seems gone, and releases it once it answers again.
+    /// Excludes `follower` once it seems gone, and releases it once it answers with an intact log.
     ///
     /// An excluded voter cannot help to replace a node that dies, so silence alone counts only after
     /// a long time. A stopped process returns as a learner, which could not help anyway. Nor
     /// could a learner whose link has closed, as after a fault of its disk.
+    ///
+    /// An unfilled node is refilled under the exclusion. Until then only the exclusion shows that
+    /// either of the other two logs is complete by itself.
     pub(super) fn advance_exclusion(&mut self, follower: ReplicaId) {
         let sibling = &self.siblings[&follower];
         let is_gone = sibling.is_stopped
             || sibling.is_learner && sibling.is_link_closed
-            || self.is_excluded(follower) && !self.is_reachable(sibling)
+            || self.is_excluded(follower) && (sibling.is_unfilled || !self.is_reachable(sibling))
             || self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.exclusion_ms);
         let Role::Leader(leadership) = &self.role else { return };
         let mut others = leadership.followers.iter();
@@ -99,7 +102,10 @@ impl Replica {
                 }
             }
             exclusion => {
-                exclusion.take_if(|exclusion| exclusion.replica == follower && is_confirmed);
+                // The released node reports that it is ready once it gets a new round.
+                let released =
+                    exclusion.take_if(|exclusion| exclusion.replica == follower && is_confirmed);
+                self.requested_round += u64::from(released.is_some());
                 return;
             }
         }

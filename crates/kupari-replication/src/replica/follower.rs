@@ -24,6 +24,8 @@ pub(super) struct FollowerState {
     promotion_index: Option<u64>,
     mismatch: Option<Mismatch>,
     pub is_ack_due: bool,
+    /// The leader excludes this node, which therefore cannot help to replace a sibling.
+    pub is_excluded: bool,
 }
 
 impl Replica {
@@ -103,6 +105,7 @@ impl Replica {
             follower.round = append.round;
             let exclusion =
                 append.exclusion.filter(|exclusion| exclusion.replica != self.config.replica);
+            follower.is_excluded = exclusion.is_none() && append.exclusion.is_some();
             self.exclusion = exclusion.map(|exclusion| Exclusion { is_agreed: false, ..exclusion });
         }
         follower.required_index = append.required_index;

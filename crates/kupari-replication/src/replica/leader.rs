@@ -201,7 +201,7 @@ impl Replica {
         let is_term_confirmed = if is_pair {
             partner_boot_id.is_none_or(|boot_id| boot_id == state.boot_id)
         } else if let Some(exclusion) = self.exclusion {
-            exclusion.is_agreed && exclusion.replica != follower
+            exclusion.is_agreed
         } else {
             followers
                 .iter()
@@ -221,11 +221,11 @@ impl Replica {
             let Some(mut append) = progress.create_append(&self.log, self.requested_round) else {
                 break;
             };
-            // A node becomes ready only once it could help to replace this one.
-            let is_excluded = self.exclusion.is_some_and(|exclusion| exclusion.replica == follower);
-            let may_promote = matches!(leadership.sharing, Sharing::Shared) && !is_excluded;
+            let may_promote = matches!(leadership.sharing, Sharing::Shared);
             append.promotion_index = progress.get_promotion_index().filter(|_| may_promote);
-            append.exclusion = self.exclusion.filter(|_| !leadership.exclusion_change.is_release);
+            append.exclusion = self.exclusion.filter(|exclusion| {
+                exclusion.replica == follower || !leadership.exclusion_change.is_release
+            });
             self.send(follower, Body::Append(append));
         }
     }

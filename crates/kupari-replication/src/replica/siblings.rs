@@ -33,6 +33,7 @@ impl Replica {
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         sibling.is_learner = !sender.is_voter;
         sibling.is_requeueing = message.is_requeueing;
+        sibling.is_unfilled = sibling.is_learner && (sender.is_restored || sender.last.index == 0);
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
         if is_new_boot || matches!(body, Body::Append(_) | Body::Ack(_)) {
             sibling.pre_vote = None;

@@ -80,7 +80,7 @@ impl Replica {
             Role::Follower { .. } if self.health.is_uplink_lost => {
                 Some("this node's links to a quorum of members".to_owned())
             }
-            Role::Follower { .. } if self.is_current_voter() => None,
+            Role::Follower { .. } if self.is_current_voter() && !self.follower.is_excluded => None,
             Role::Follower { leader, .. } => Some(format!("node {leader} to vouch for this node")),
             _ => Some(self.describe_missing_quorum()),
         }

@@ -236,9 +236,13 @@ impl Replica {
     pub(super) fn handle_recovery_vote(&mut self, from: ReplicaId, state: NodeState) {
         if let Some(Claim { call, phase: Phase::Querying { expected } }) = self.takeover.claim
             && state.promised.ballot == call.request.get_ballot()
-            && state.last <= self.log.get_last_position()
+            && self.may_replace_log(&state)
         {
-            let kind = self.classify_recovery(&[(from, state)].into());
+            // The sibling's disk is an old copy, and this one lacks even some entries of that.
+            let kind = match state.last > self.log.get_durable_position() {
+                true => ClaimKind::Rollback,
+                false => self.classify_recovery(&[(from, state)].into()),
+            };
             // This log includes an intact one, and a repeated claim finds only this node in the record.
             if kind == ClaimKind::Recovery && self.is_log_restored() {
                 self.mark_log_intact(self.log.get_last_index());

@@ -275,7 +275,7 @@ impl ReplicationModel {
         let is_admitted = contains(*admitted, follower) && excluded.is_none();
         if is_voter || is_admitted || !self.has_guard(Guard::ConfirmerIsVoter) {
             *admitted |= 1 << (3 - follower - leader);
-        } else if is_exclusion_agreed && excluded != Some(follower) {
+        } else if is_exclusion_agreed {
             *admitted |= 1 << follower;
             self.void_leader_votes(state, leader);
         }
@@ -298,8 +298,8 @@ impl ReplicationModel {
         let term = self.follow_leader(state, follower, leader)?;
         let (node, leader_node) = (state.nodes[follower], state.nodes[leader]);
         let is_excluded = leader_node.excluded == Some(follower);
-        let is_term_confirmed = leader_node.is_exclusion_agreed && !is_excluded
-            || !self.has_guard(Guard::ThirdNodeConfirms);
+        let is_term_confirmed =
+            leader_node.is_exclusion_agreed || !self.has_guard(Guard::ThirdNodeConfirms);
         (node.is_voter || contains(admitted, follower) || is_term_confirmed).then_some(())?;
 
         self.void_leader_votes(state, leader);

@@ -241,3 +241,22 @@ fn sole_writer_resumes_after_a_restart_while_its_sibling_has_a_stalled_disk() {
         assert_eq!(cluster.wait_for_sync(10_000), writer);
     }
 }
+
+#[test]
+fn sole_writers_old_or_empty_disk_is_refilled_from_a_sibling_with_a_stalled_disk() {
+    for (writer, is_empty) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = Cluster::start(2);
+        cluster.nodes[1 - writer].is_disk_stalled = true;
+        run_load(&mut cluster, 8_000);
+        assert!(cluster.get_replica(writer).is_sole_writer());
+        let disk = if is_empty { Default::default() } else { cluster.nodes[writer].disk.clone() };
+        let position = cluster.commit(writer, 1);
+        cluster.run_for(500);
+
+        cluster.restart_with_disk(writer, disk);
+        run_load(&mut cluster, 10_000);
+        assert_commits_quickly(&mut cluster, writer);
+        assert!(cluster.checker.is_committed(position), "node {writer}, is_empty: {is_empty}");
+        assert!(crate::rollback::has_reported_rollback(&cluster, writer));
+    }
+}

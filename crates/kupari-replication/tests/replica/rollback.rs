@@ -27,6 +27,27 @@ fn loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_wri
     assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, leader));
 }
 
+#[test]
+fn loss_of_either_disk_is_no_rollback_at_any_step_of_an_excluded_nodes_refill() {
+    for (lost_node, step_count) in (0..2).flat_map(|node| (0..40).map(move |step| (node, step))) {
+        let mut cluster = Cluster::start(3);
+        stop_node(&mut cluster, 2);
+        let position = cluster.commit(0, 1);
+        cluster.run_for(100);
+
+        cluster.nodes[2].extra_write_ms = 50;
+        cluster.restart_with_disk(2, StoredLog::default());
+        (0..step_count).for_each(|_| cluster.run_step());
+        cluster.crash(lost_node);
+        cluster.run_for(50);
+        cluster.restart_with_disk(lost_node, StoredLog::default());
+        let leader = cluster.wait_for_sync(5_000);
+        let case = format!("node {lost_node}, {step_count} steps");
+        assert!(cluster.checker.is_committed(position), "{case}");
+        assert!(!has_reported_rollback(&cluster, leader), "{case}");
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
     Intact,

@@ -62,9 +62,8 @@ fn disk_loss_beside_an_unfilled_node_is_a_rollback_only_after_the_survivor_resta
 }
 
 #[test]
-#[should_panic(expected = "member 0 lost no write, but has")]
-fn loss_of_a_followers_disk_beside_an_unfilled_node_is_no_rollback() {
-    check_disk_loss_beside_an_unfilled_node(&[(1, false)]).unwrap();
+fn loss_of_a_followers_disk_beside_an_unfilled_node_is_no_rollback() -> Outcome {
+    check_disk_loss_beside_an_unfilled_node(&[(1, false)])
 }
 
 fn check_disk_loss_beside_an_unfilled_node(cases: &[(usize, bool)]) -> Outcome {
