@@ -124,6 +124,18 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
         self.bottlenecks.occupy_uplink(self.events.now_ms(), &self.shape, machine, byte_count);
     }
 
+    /// Sends `byte_count` of the log of `host` to each of its followers, of which even hosts have two
+    /// and odd ones one. Returns the time that the first copy to arrive waits in queues.
+    pub fn replicate_bytes(&mut self, host: HostId, byte_count: usize) -> u64 {
+        let Some(stride) = self.shape.follower_stride else { return 0 };
+        let (machine, now_ms) = (self.hosts[host].machine, self.events.now_ms());
+        let delays_ms = (1..=2 - host % 2).map(|replica| {
+            let machines = [machine, (machine + replica * stride) % self.shape.machines.len()];
+            self.bottlenecks.occupy_path(now_ms, &self.shape, machines, byte_count)
+        });
+        delays_ms.min().unwrap_or(0)
+    }
+
     /// Returns the bytes that wait in the scheduler and the sockets of `host`.
     pub fn count_backlog_bytes(&self, host: HostId) -> usize {
         let HostLinks { scheduler, connections, .. } = &self.hosts[host];

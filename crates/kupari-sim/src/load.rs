@@ -37,6 +37,8 @@ use crate::{Config, SimulationRng};
 const CLIENT_INTERVAL_MS: u64 = 5;
 /// A sync with a sibling, on the machines of `docs/many-machines.md`.
 const SYNC_MS: std::ops::RangeInclusive<u64> = 8..=18;
+/// The headers of a message to a follower.
+const APPEND_OVERHEAD_BYTES: usize = 350;
 /// What the API sends for one payment, at the payer and at the payee.
 const PAYER_API_BYTES: usize = 650;
 const PAYEE_API_BYTES: usize = 300;
@@ -50,6 +52,8 @@ struct Member {
     deadline_ms: u64,
     write_count: u64,
     syncing_count: u64,
+    /// When the latest write reaches a follower.
+    replicated_ms: u64,
     sync_end_ms: u64,
     /// Whether a step waits for a core or runs on one.
     is_scheduled: bool,
@@ -107,6 +111,7 @@ impl LoadSimulation {
                 deadline_ms: 0,
                 write_count: 0,
                 syncing_count: 0,
+                replicated_ms: 0,
                 sync_end_ms: 0,
                 is_scheduled: false,
                 cursor: Cursor::default(),
@@ -281,6 +286,7 @@ impl LoadSimulation {
         self.cores.occupy_core(self.now_ms, SYNC_US);
         let member = &mut self.members[index];
         let (count, delay_ms) = (member.syncing_count, self.rng.random_range(SYNC_MS));
+        let delay_ms = delay_ms + member.replicated_ms.saturating_sub(self.now_ms);
         member.sync_end_ms = self.now_ms + delay_ms;
         self.delayed_inputs.schedule(delay_ms, (index, Input::WritesCompleted { count }));
     }
@@ -294,7 +300,14 @@ impl LoadSimulation {
                 let height = self.ledger.view().height;
                 member.inbox.push(Input::LedgerHeight(HeightAnswer { nonce, height }));
             }
-            Effect::Write(_) => member.write_count += 1,
+            Effect::Write(write) => {
+                member.write_count += 1;
+                if let kupari_replication::Write::Append { entries, .. } = write {
+                    let byte_count = get_encoded_size(&entries) + APPEND_OVERHEAD_BYTES;
+                    member.replicated_ms =
+                        self.now_ms + self.links.replicate_bytes(index, byte_count);
+                }
+            }
             Effect::CheckPage(check) => member.inbox.push(Input::PageChecked(check.run())),
             Effect::Respond { id, result } => {
                 member.feed_request_id.take_if(|feed_id| *feed_id == id);

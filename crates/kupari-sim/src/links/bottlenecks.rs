@@ -71,6 +71,20 @@ impl Bottlenecks {
         }
     }
 
+    /// Like [`Self::enqueue_bytes`] within a site, for a sender that is never dropped.
+    pub fn occupy_path(
+        &mut self,
+        now_ms: u64,
+        shape: &NetworkShape,
+        [from, to]: [usize; 2],
+        byte_count: usize,
+    ) -> u64 {
+        let [sender, receiver] = [from, to].map(|machine| shape.machines[machine].kbit_s);
+        self.occupy_queue(now_ms, Bottleneck::Uplink { machine: from }, sender, byte_count).max(
+            self.occupy_queue(now_ms, Bottleneck::Downlink { machine: to }, receiver, byte_count),
+        )
+    }
+
     fn occupy_queue(
         &mut self,
         now_ms: u64,

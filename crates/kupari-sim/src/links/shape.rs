@@ -8,7 +8,7 @@ use crate::config::choose;
 /// The bandwidth of a machine that has no other limit.
 const DEFAULT_KBIT_S: u64 = 300_000;
 
-/// The networks of `docs/many-machines.md`: three equal sites, with two members per machine.
+/// The networks of `docs/many-machines.md`. Most have three equal sites, and two members per machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum NetworkPreset {
     /// Round trips of 80 ms between the sites.
@@ -21,7 +21,19 @@ pub enum NetworkPreset {
     FarAndThin,
     /// Uniform, and each machine has 100 Mbit/s.
     Capped,
+    /// Five sites with 40, 20, 20, 10 and 10% of the members, 20 to 250 ms apart. A machine has three
+    /// members, and followers of others.
+    Unequal,
+    /// Unequal, and each machine of one site has 25 Mbit/s. That moves to the next site every 15 s.
+    Congested,
 }
+
+/// The round trips of [`NetworkPreset::Unequal`], by the higher and then the lower site.
+const UNEQUAL_ROUND_TRIPS_MS: [&[u64]; 5] =
+    [&[], &[20], &[90, 100], &[150, 160, 80], &[250, 240, 170, 120]];
+const UNEQUAL_SITES: [usize; 10] = [0, 0, 0, 0, 1, 1, 2, 2, 3, 4];
+const CONGESTED_KBIT_S: u64 = 25_000;
+const CONGESTION_PERIOD_MS: u64 = 15_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Machine {
@@ -49,6 +61,8 @@ pub(crate) struct NetworkShape {
     pub machines: Vec<Machine>,
     /// By the sender's site, and then the receiver's.
     pub paths: Vec<Vec<Path>>,
+    /// If set, a member's followers are on the machines at multiples of this distance from its own.
+    pub follower_stride: Option<usize>,
 }
 
 impl NetworkShape {
@@ -65,11 +79,19 @@ impl NetworkShape {
             paths[second][first] = paths[first][second];
         }
         let machines = machine_sites.iter().map(|&site| Machine { site, kbit_s: DEFAULT_KBIT_S });
-        Self { machines: machines.collect(), paths }
+        Self { machines: machines.collect(), paths, follower_stride: None }
     }
 
     pub fn from_preset(preset: NetworkPreset, member_count: usize) -> Self {
-        use NetworkPreset::{Capped, Far, FarAndThin, Thin};
+        use NetworkPreset::{Capped, Congested, Far, FarAndThin, Thin, Unequal};
+        if matches!(preset, Unequal | Congested) {
+            let sites = UNEQUAL_SITES.repeat(member_count.div_ceil(3 * UNEQUAL_SITES.len()));
+            let shape = Self::new(&sites, |first, second| Path {
+                round_trip_ms: UNEQUAL_ROUND_TRIPS_MS[second][first],
+                ..Path::default()
+            });
+            return Self { follower_stride: Some(UNEQUAL_SITES.len()), ..shape };
+        }
         let machine_count = (member_count / 2).next_multiple_of(3);
         let sites: Vec<usize> = (0..machine_count).map(|machine| machine % 3).collect();
         let mut shape = Self::new(&sites, |_, second| {
@@ -86,6 +108,14 @@ impl NetworkShape {
             shape.machines.iter_mut().for_each(|machine| machine.kbit_s = 100_000);
         }
         shape
+    }
+
+    /// Sets the limits that [`NetworkPreset::Congested`] has `elapsed_ms` after the start of the load.
+    pub fn move_congestion(&mut self, elapsed_ms: u64) {
+        let site = (elapsed_ms / CONGESTION_PERIOD_MS) as usize % self.paths.len();
+        for machine in &mut self.machines {
+            machine.kbit_s = if machine.site == site { CONGESTED_KBIT_S } else { DEFAULT_KBIT_S };
+        }
     }
 
     /// Draws up to six sites of unequal sizes, with a machine for each member. Limits are multiples

@@ -55,6 +55,9 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     for second in 0..options.seconds {
         let is_burst = options.bursts && (10..12).contains(&(second % 20));
         simulation.rate = options.rate * if is_burst { 10 } else { 1 };
+        if options.network == NetworkPreset::Congested {
+            simulation.links.shape.move_congestion(simulation.now_ms - start_ms);
+        }
         simulation.run_for(1_000);
         for (name, byte_count) in simulation.take_sent_bytes() {
             let peak = peak_bytes.entry(name).or_default();
