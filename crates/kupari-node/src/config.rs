@@ -46,6 +46,8 @@ pub struct Config {
     pub max_direct_bytes: Option<usize>,
     /// Replaces the default of [`Tuning::recent_bytes`].
     pub retained_batch_bytes: Option<usize>,
+    /// Replaces the default of [`Tuning::receipt_backup_count`].
+    pub receipt_backup_count: Option<usize>,
     /// The HTTP API.
     #[serde(default)]
     pub api: ApiConfig,
@@ -57,6 +59,8 @@ impl Config {
         let mut tuning = Tuning::default();
         tuning.max_direct_bytes = self.max_direct_bytes.unwrap_or(tuning.max_direct_bytes);
         tuning.recent_bytes = self.retained_batch_bytes.unwrap_or(tuning.recent_bytes);
+        tuning.receipt_backup_count =
+            self.receipt_backup_count.unwrap_or(tuning.receipt_backup_count);
         tuning
     }
 

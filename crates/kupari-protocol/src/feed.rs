@@ -8,6 +8,7 @@ pub(crate) mod imports;
 pub(crate) mod incoming;
 pub(crate) mod message;
 pub(crate) mod page_check;
+pub(crate) mod receipt_backup;
 pub(crate) mod record;
 pub(crate) mod request;
 pub(crate) mod stalls;
@@ -19,6 +20,7 @@ use crate::feed::checkpoints::FeedCheckpointer;
 use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
+use crate::feed::receipt_backup::{BackupReplica, ReceiptBackup};
 use crate::feed::statements::StatementKeeper;
 use crate::step::Step;
 
@@ -30,6 +32,8 @@ pub(crate) struct Feed {
     pub importer: Importer,
     pub statements: StatementKeeper,
     pub page_checker: PageChecker,
+    pub receipt_backup: ReceiptBackup,
+    pub backup_replica: BackupReplica,
 }
 
 impl Feed {
@@ -41,6 +45,8 @@ impl Feed {
             importer: Importer::default(),
             statements: StatementKeeper::new(step),
             page_checker: PageChecker::new(step),
+            receipt_backup: ReceiptBackup::default(),
+            backup_replica: BackupReplica::default(),
         }
     }
 }

@@ -100,8 +100,9 @@ impl Leader {
     }
 
     /// Takes an entry that the history has appended.
-    pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
+    pub fn note_history_entry(&mut self, entry: &Arc<HistoryEntry>) {
         self.step.working.ids.note_indexed(entry);
+        self.feed.receipt_backup.note_history_entry(self.step.now_ms(), entry);
     }
 
     pub fn term(&self) -> Term {
@@ -259,6 +260,8 @@ impl Leader {
         // The backfill takes the gaps of the inboxes in this step.
         self.feed.importer.advance(step, committed, &mut self.feed.inboxes)?;
         self.feed.inboxes.advance(step, &mut self.chain.fetch_queue, &mut self.feed.backfill);
+        self.feed.receipt_backup.advance(step, committed.state);
+        self.feed.backfill.complete_forgotten_batches(step, committed.history)?;
         self.feed.backfill.advance(
             step,
             &mut self.payments.batch_builder,

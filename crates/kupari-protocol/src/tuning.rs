@@ -38,6 +38,8 @@ pub struct Tuning {
     pub finish_delay_ms: u64,
     /// How long the event feed waits for a payer's details before it goes on without them.
     pub details_timeout_ms: u64,
+    /// The number of successors that get each receipt of a disconnected payee.
+    pub receipt_backup_count: usize,
     /// How long a member that sent invalid data is ignored. Longer than an aggregator's turn, so
     /// that a Byzantine member can waste its time only once.
     pub ban_ms: u64,
@@ -61,6 +63,7 @@ impl Default for Tuning {
             gossip_ms: 1_000,
             finish_delay_ms: 2_000,
             details_timeout_ms: 60_000,
+            receipt_backup_count: 3,
             ban_ms: 60_000,
         }
     }

@@ -14,9 +14,7 @@
 But the payer keeps it as a forgotten head, and sends it with its answer to a receipt query, so the payee completed the receipt. The importer then did not deliver it,
 because it skipped every receipt of an earlier generation, which a seal may have omitted. It now delivers one that has the ledger's signature, which proves the execution.
 
-**What remains.** Only the payer keeps the seal's header, so a payee that has merged a later head reports a sum while the payer is down. A payer that loses its disks again has the header only if its recovery merges it.
-One test of a second loss passes, but by reading the code, the ids are lost once the ledger has accepted a later head. The ledger could keep and serve the header, which was not built.
+**A payer that is down** was then the only holder of the seal's header, and lost it with a second disk loss. Now every member keeps each seal that executes a batch in its history.
+A payee with an uncertified receipt from an earlier generation asks eight random members for that seal, four times per timeout for details. The ledger need not keep anything.
 
-**Tests.** `payer_whose_locks_split_pays_again_after_its_payee_restarts` and `payee_that_is_offline_during_a_seal_keeps_the_forgotten_id`.
-
-**Expected failures.** `payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down` shows the absent payer.
+**Tests.** `payer_whose_locks_split_pays_again_after_its_payee_restarts`, `payee_that_is_offline_during_a_seal_keeps_the_forgotten_id` and `payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down`.

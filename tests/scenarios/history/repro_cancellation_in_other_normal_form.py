@@ -28,7 +28,7 @@ PAID_ID = "M\u00fcller-1001"
 
 def reproduce_fault():
     cancelled_id = PAID_ID if "--control" in sys.argv else unicodedata.normalize("NFD", PAID_ID)
-    with Cluster(member_count=7, options=["--block-interval", "500ms"]) as cluster:
+    with Cluster(member_count=7, options=["--block-interval", "500ms"]).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         node = cluster.members[0][0]
 

@@ -24,7 +24,7 @@ PAYMENT_COUNT = 20
 
 
 def reproduce_fault():
-    with Cluster(options=["--block-interval", "500ms", "--replicas", "3"]) as cluster:
+    with Cluster(options=["--block-interval", "500ms", "--replicas", "3"]).disable_receipt_backup() as cluster:
         payer, payee = cluster.members[0][0], cluster.members[1][0]
         kill_member(cluster, 1)
         sequences = [

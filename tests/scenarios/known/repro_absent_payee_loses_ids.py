@@ -1,9 +1,7 @@
-# fixed: --retries-only
-# open:
-"""A payer loses its disk with a batch in flight while its payee is down, and the money arrives without its id.
+"""A payer loses its disk with a batch in flight while its payee is down. It gets the id back from its successors.
 
-`--retries-only` requires only that no retry of that id is paid, and that no answer calls it unpaid: while the payee is
-down, after a confirmation, after the payee has answered, and after a restart. `--control` keeps the payer's disk.
+A retry must be answered as saved and never be paid again: while the payee is down, after a confirmation, after the
+payee has returned, and after a restart. `--control` keeps the payer's disk.
 """
 
 from support.prelude import *
@@ -24,17 +22,12 @@ def find_wrong_answer(payer):
         wait_until(lambda: payer.get_payment_status(marker_id) in PAID_STATUSES, 30), "a confirmed payment is saved"
     )
     payment = get_payment(payer, "lost")
-    if not (
-        payment.get("status") in PAID_STATUSES
-        if IS_CONTROL
-        else payment.get("waiting_on") == "recovery" or payment.get("refusal_reason") == "possible_duplicate"
-    ):
+    if payment.get("status") not in PAID_STATUSES:
         return f"the retry is {payment}"
 
 
 def reproduce_bug():
     with create_cluster(member_count=7) as cluster:
-        cluster.expects_lost_ids = True
         payer, payee = cluster.nodes[:2]
         payee.kill()
         cluster.partition_members([0, 1, 2, 3], [4, 5, 6])
@@ -60,7 +53,7 @@ def reproduce_bug():
         received_amount = get_saved_balance(payee) - DEPOSIT
         if received_amount != AMOUNT or any(wrong_answers):
             return f"the payee got {received_amount} for one payment of {AMOUNT}: {wrong_answers}"
-        if "--retries-only" not in sys.argv and list_received_ids(payee) != ["lost"]:
+        if list_received_ids(payee) != ["lost"]:
             return f"the payee got {AMOUNT} with the ids {list_received_ids(payee)}"
 
 

@@ -9,7 +9,7 @@ from support.operator_commands import *
 
 
 def reproduce_bug():
-    with create_cluster(member_count=7) as cluster:
+    with create_cluster(member_count=7).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         payer, payee = cluster.members[0][0], cluster.members[1][0]
         first_backup = create_backup(cluster, payer)

@@ -278,6 +278,13 @@ class Cluster:
         ]
         self.nodes = [node for nodes in self.members for node in nodes]
 
+    def disable_receipt_backup(self):
+        """Leaves a payment's id only at its payer and its payee, as after the backup has overflowed. Returns `self`."""
+        for node in self.nodes:
+            path = pathlib.Path(node.config_file)
+            path.write_text("receipt_backup_count = 0\n" + path.read_text())
+        return self
+
     def __enter__(self):
         if threading.current_thread() is threading.main_thread():
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

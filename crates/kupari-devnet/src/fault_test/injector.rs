@@ -128,18 +128,26 @@ async fn wait_for_recovery(caller: &Caller) -> anyhow::Result<()> {
     check_exits(caller)
 }
 
-/// Waits until no member but `exempt_member` abstains. One that does counts as faulty, although it is ready.
-async fn wait_for_end_of_abstention(caller: &Caller, exempt_member: u16) -> anyhow::Result<()> {
+/// Waits until no member but `exempt_member` abstains or is fetching missed payments. Although ready, the
+/// former counts as faulty, and the latter may need ids of which `exempt_member` has the only copy.
+async fn wait_for_other_members(caller: &Caller, exempt_member: u16) -> anyhow::Result<()> {
     let start = Instant::now();
     for member in (0..caller.devnet.member_count() as u16).filter(|&member| member != exempt_member)
     {
         loop {
             let status: Value = caller.fetch_body(NodeId::new(member, 0), "/v1/status").await?;
             let status = &status["member_status"];
-            if status.is_object() && status["abstained_payer_count"].as_u64().unwrap_or(0) == 0 {
+            let is_zero = |field: &str| status[field].as_u64().unwrap_or(0) == 0;
+            if status.is_object()
+                && is_zero("abstained_payer_count")
+                && is_zero("incomplete_feed_count")
+            {
                 break;
             }
-            ensure!(start.elapsed() < RECOVERY_TIMEOUT, "member {member} still abstains: {status}");
+            ensure!(
+                start.elapsed() < RECOVERY_TIMEOUT,
+                "member {member} still abstains or catches up: {status}"
+            );
             sleep(RETRY_DELAY).await;
         }
     }
@@ -280,7 +288,7 @@ async fn replace_disks(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
         matches!(kind, FaultKind::WipeMember | FaultKind::RestoreMember) || siblings.len() == 1;
     let nodes = if is_whole_member { siblings } else { vec![node] };
     if is_whole_member {
-        wait_for_end_of_abstention(caller, node.member).await?;
+        wait_for_other_members(caller, node.member).await?;
     }
     devnet.kill(&nodes)?;
     if is_whole_member {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_types::{Batch, CutEntry, Digest, SignedHeader};
 
 use crate::chain::record::ChainRecord;
-use crate::history::forgotten::UncertifiedReceipt;
+use crate::history::forgotten::{UncertifiedReceipt, get_certified_index};
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::Incoming;
 use crate::step::Step;
@@ -48,6 +48,17 @@ pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
     });
     keep_headers(step, replaced.collect());
     keep_stored_remittances(step, entries);
+    keep_seals(step, entries);
+}
+
+/// Keeps the seals among `entries` that execute batches. A payee that is offline now will need them
+/// as certificates, and the payer's next header replaces them in every cut.
+fn keep_seals(step: &mut Step, entries: &[CutEntry]) {
+    for entry in entries.iter().filter(|entry| entry.head.header().is_seal()) {
+        if get_certified_index(&entry.head) > step.state().cut().get_index(entry.payer()) {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::Seal(entry.head.clone())));
+        }
+    }
 }
 
 pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {

@@ -21,16 +21,17 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, MemberSet};
 
-use self::forgotten_batch::keep_forgotten_head;
+use self::forgotten_batch::{keep_forgotten_head, query_seal};
 use self::late_details::deliver_late_details;
-use self::lost_payments::{finish_outgoing, recover_payments};
+use self::lost_payments::{finish_outgoing, recover_from_backup, recover_payments};
 use self::pages::trim_page;
 use self::progress::Progress;
 use super::page_check::VerifiedPage;
+use super::receipt_backup::RecoveredReceipts;
 use super::stalls::FeedStalls;
 use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
-use crate::history::catch_damage;
+use crate::history::{HistoryStore, catch_damage};
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{FeedMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::payments::batch_builder::BatchBuilder;
@@ -83,6 +84,8 @@ pub(crate) struct Backfill {
     /// By payer, a recent sequence number below which the feed lacked nothing. A fetch starts there,
     /// because the latest receipt may be far back in the payer's history.
     complete_sequences: BTreeMap<AccountId, u64>,
+    next_seal_query_ms: u64,
+    pub recovered_receipts: RecoveredReceipts,
     /// What this node observed before it led.
     pub inherited_stalls: FeedStalls,
 }
@@ -152,6 +155,22 @@ impl Backfill {
             fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(step.now_ms()));
         }
         self.query_hole(step, peer);
+        self.recovered_receipts.handle_connected(step, peer);
+    }
+
+    /// Asks members other than the counterparty for the missing parts of receipts.
+    pub fn complete_forgotten_batches(
+        &mut self,
+        step: &mut Step,
+        history: &mut dyn HistoryStore,
+    ) -> io::Result<()> {
+        if step.poll_deadline(self.next_seal_query_ms) {
+            self.next_seal_query_ms = step.schedule(step.tuning.details_timeout_ms / 4);
+            for payer in step.membership.registry.accounts() {
+                catch_damage(query_seal(step, history, payer))?.unwrap_or_default();
+            }
+        }
+        self.recovered_receipts.advance(step, history)
     }
 
     pub fn advance(
@@ -167,6 +186,13 @@ impl Backfill {
             keep_forgotten_head(step);
         }
         self.find_lost_payments(step, batch_builder);
+        for (&(_, payee), fetch) in self.fetches.iter().filter(|(key, _)| key.0 == Outgoing) {
+            if recover_from_backup(step, &mut self.recovered_receipts, payee)
+                && step.state().get_uncovered_amount(Outgoing, payee) == 0
+            {
+                finish_outgoing(step, batch_builder, payee, 0..fetch.lost_until_sequence);
+            }
+        }
         let state = step.state();
         self.fetches
             .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
@@ -284,7 +310,7 @@ impl Backfill {
         let key = (page.query.direction, peer);
         match self.fetches.get_mut(&key).filter(|fetch| fetch.outstanding == Some(page.query)) {
             Some(fetch) => {
-                if fetch.apply_page(step, batch_builder, peer, page) {
+                if fetch.apply_page(step, batch_builder, &mut self.recovered_receipts, peer, page) {
                     self.fetches.remove(&key);
                 }
             }
@@ -306,6 +332,7 @@ impl Fetch {
         &mut self,
         step: &mut Step,
         batch_builder: &mut BatchBuilder,
+        recovered_receipts: &mut RecoveredReceipts,
         peer: AccountId,
         page: ReceiptPage,
     ) -> bool {
@@ -331,7 +358,10 @@ impl Fetch {
                 self.progress.credit_receipt(step.now_ms(), get_encoded_size(&receipt));
                 match direction {
                     Incoming => step.record(FeedRecord::Deliver(receipt)),
-                    Outgoing => recover_payments(step, receipt),
+                    Outgoing => {
+                        recover_payments(step, receipt);
+                        recover_from_backup(step, recovered_receipts, peer);
+                    }
                 }
             }
         }

@@ -14,6 +14,7 @@ use crate::step::invalid::InvalidData;
 /// Work for a peer that is expensive but not urgent.
 pub(crate) enum FeedJob {
     AnswerReceiptQuery(ReceiptQuery),
+    AnswerSealQuery { payer: AccountId, index: u64 },
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
 }
@@ -38,6 +39,16 @@ impl Feed {
             }
             FeedMessage::ReceiptPage(page) if self.backfill.admit_page(step, from, page.query) => {
                 return Ok(Some(FeedJob::CheckReceiptPage(page)));
+            }
+            FeedMessage::StoreReceiptBackup(item) => {
+                self.backup_replica.store_item(step, from, item)
+            }
+            FeedMessage::ReceiptBackupQuery => self.backup_replica.answer_query(step, from),
+            FeedMessage::ReceiptBackup(items) => {
+                self.backfill.recovered_receipts.handle_backup(step, from, &items)
+            }
+            FeedMessage::SealQuery { payer, index } => {
+                return Ok(Some(FeedJob::AnswerSealQuery { payer, index }));
             }
             // An answer that nobody waits for.
             FeedMessage::ReceiptPage(_) => {}

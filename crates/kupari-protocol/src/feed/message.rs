@@ -2,13 +2,16 @@
 
 pub(crate) mod receipts;
 
+use crate::feed::receipt_backup::{MAX_BACKUP_BYTES, MAX_BACKUP_ITEM_COUNT};
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
 use crate::message::{MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
-use kupari_types::{MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
+use bytes::Bytes;
+use kupari_types::encoding::decode_bounded_list;
+use kupari_types::{AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
 
 /// The texts of one batch, and their lengths.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 32 * MAX_BATCH_PAYMENTS;
@@ -28,6 +31,19 @@ define_tagged_enum! {
             /// The remittances.
             proof: RemittanceProof,
         } = 1,
+        /// Gives a successor an encrypted receipt of the sender, whose payee is disconnected.
+        StoreReceiptBackup(Bytes) = 140,
+        /// Asks a successor for the receipts that it stores for the sender.
+        ReceiptBackupQuery = 141,
+        /// Answers a `ReceiptBackupQuery`.
+        ReceiptBackup(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_BACKUP_ITEM_COUNT>")] Vec<Bytes>) = 142,
+        /// Asks for the seal that executed a batch. The answer is an `AuditHead`, if there is one.
+        SealQuery {
+            /// The payer of the batch.
+            payer: AccountId,
+            /// The index of the batch.
+            index: u64,
+        } = 143,
     }
 }
 
@@ -37,6 +53,10 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::Remittances { .. } => ("remittances", Bundles, LIFETIME_MS),
+            Self::StoreReceiptBackup(_) => ("store_receipt_backup", Bundles, LIFETIME_MS),
+            Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
+            Self::ReceiptBackup(_) => ("receipt_backup", Repair, LIFETIME_MS),
+            Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -48,6 +68,11 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptPage(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Kept unverified for 20 s, in 32 MiB for all payers.
             Self::Remittances { .. } => (REMITTANCE_BYTES, Linear),
+            // Only from eight members, and at a fixed rate.
+            Self::StoreReceiptBackup(_) => (MAX_BACKUP_BYTES, Linear),
+            Self::ReceiptBackupQuery | Self::SealQuery { .. } => (0, Paced),
+            // Dropped unless asked for.
+            Self::ReceiptBackup(_) => (MAX_BACKUP_BYTES + 4 * MAX_BACKUP_ITEM_COUNT, Linear),
         };
         Bound::new(variable_bytes, work)
     }

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kupari_types::ledger::Settlement;
 use kupari_types::{AccountId, Head, PaymentChunk, Receipt, RemittanceProof};
 
 use crate::api::{FeedCorrection, MissingRange};
+use crate::feed::receipt_backup::append_backup;
 use crate::formats::define_tagged_enum;
 use crate::history::HistoryBody;
 use crate::message::Direction;
@@ -51,6 +53,8 @@ define_tagged_enum! {
         CopySettlements { settlements: Vec<Settlement>, last_number: u64 } = 55,
         /// Sets the sums of the history's releases and rewards while later ones wait for a statement, or ends that.
         SetPayoutBacklog(Option<[u128; 2]>) = 56,
+        /// Stores an encrypted receipt of this payer.
+        AppendReceiptBackup(AccountId, Bytes) = 140,
     }
 }
 
@@ -125,6 +129,9 @@ impl MemberState {
                 for &correction in corrections {
                     history.push(self.time_ms, || HistoryBody::Correction(correction));
                 }
+            }
+            FeedRecord::AppendReceiptBackup(payer, item) => {
+                append_backup(&mut self.feed.receipt_backups, *payer, item)
             }
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
         }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{AccountId, Membership};
 
+use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
 use crate::feed::state::statements::Revisions;
@@ -36,6 +37,7 @@ pub(crate) struct FeedState {
     pub payout_backlog: Option<[u128; 2]>,
     /// The first and last number of each statement that covers lost settlements, oldest first.
     pub statement_gaps: Vec<(u64, u64)>,
+    pub receipt_backups: ReceiptBackups,
 }
 
 impl Section for FeedState {
@@ -56,6 +58,7 @@ impl FeedState {
             deposits: Deposits::default(),
             payout_backlog: None,
             statement_gaps: Vec::new(),
+            receipt_backups: ReceiptBackups::new(),
         }
     }
 }
@@ -63,6 +66,10 @@ impl FeedState {
 impl MemberState {
     pub(crate) fn import_count(&self) -> u64 {
         self.feed.import_count
+    }
+
+    pub(crate) fn receipt_backups(&self) -> &ReceiptBackups {
+        &self.feed.receipt_backups
     }
 
     pub(crate) fn is_feed_corrected(&self) -> bool {

@@ -13,7 +13,8 @@ use kupari_types::{
 };
 
 use super::forgotten::{
-    UncertifiedReceipt, create_forgotten_head_key, create_uncertified_receipt_key,
+    UncertifiedReceipt, create_forgotten_head_key, create_seal_key, create_uncertified_receipt_key,
+    get_certified_index,
 };
 use super::totals::FeedCheckpoint;
 use crate::api::{
@@ -85,6 +86,8 @@ pub enum HistoryBody {
         /// Distinguishes two starts from one copy of the disks, whatever the clock says.
         nonce: u64,
     },
+    /// A seal that executed another payer's batches. This entry has no event.
+    Seal(Arc<Head>),
 }
 
 impl HistoryBody {
@@ -172,7 +175,7 @@ pub(crate) fn split_payments<'a>(
 
 impl SentBatch {
     /// Returns the receipt for `payee`, if the batch pays it.
-    pub(super) fn create_receipt(&self, payee: AccountId) -> Option<Receipt> {
+    pub(crate) fn create_receipt(&self, payee: AccountId) -> Option<Receipt> {
         self.payments.iter().find(|payment| payment.request.payee == payee)?;
         let (list, remittances) = split_payments(
             Some(&self.certified.header),
@@ -317,6 +320,9 @@ impl HistoryEntry {
         }
         if let HistoryBody::ForgottenHead(head) = &self.body {
             return vec![create_forgotten_head_key(head.header().next_sequence())];
+        }
+        if let HistoryBody::Seal(head) = &self.body {
+            return vec![create_seal_key(head.header().payer, get_certified_index(head))];
         }
         if let HistoryBody::UncertifiedReceipt(receipt) = &self.body {
             return vec![create_uncertified_receipt_key(

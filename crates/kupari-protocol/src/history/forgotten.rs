@@ -2,11 +2,13 @@
 //! later has the certificate, and a payee that was away has the payments and their remittances.
 
 use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, Head, Header, PaymentChunk, RemittanceProof};
+use kupari_types::{AccountId, Head, Header, HeaderBody, PaymentChunk, Receipt, RemittanceProof};
 
-use super::{HistoryBody, HistoryStore};
+use super::{AcceptedPayment, HistoryBody, HistoryStore, split_payments};
 
 /// The member's part of a locked batch that a merge has passed without its certificate.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +19,47 @@ pub struct UncertifiedReceipt {
     pub chunks: Vec<PaymentChunk>,
     /// Their remittances, unverified.
     pub remittances: RemittanceProof,
+}
+
+impl UncertifiedReceipt {
+    /// Returns the part of a batch of `payments` that pays `payee`, if there is one.
+    pub(crate) fn new<'a>(
+        header: &Header,
+        salt_seed: &[u8; 16],
+        payments: impl Iterator<Item = &'a AcceptedPayment> + Clone,
+        payee: AccountId,
+    ) -> Option<Self> {
+        let (list, remittances) = split_payments(Some(header), salt_seed, payments);
+        let (_, remittances) = remittances.into_proofs().find(|(id, _)| *id == payee)?;
+        Some(Self { header: header.clone(), chunks: list.select_chunks(payee), remittances })
+    }
+
+    /// Returns the receipt, if `head` is this batch's or that of the seal that executed it.
+    pub(crate) fn complete_with_head(self, head: &Head, payee: AccountId) -> Option<Receipt> {
+        let Head { certified, signature } =
+            head.certify_previous(&self.header).unwrap_or_else(|| head.clone());
+        let (chunks, remittances) = (self.chunks, Some(self.remittances));
+        (certified.header == self.header).then_some(Receipt {
+            certified,
+            signature,
+            payee,
+            chunks,
+            remittances,
+        })
+    }
+}
+
+/// Returns the index of the latest batch that `head` certifies.
+pub(crate) fn get_certified_index(head: &Head) -> u64 {
+    match head.header().body {
+        HeaderBody::Seal { previous_index } => previous_index,
+        _ => head.header().index,
+    }
+}
+
+/// Returns the key of a [`HistoryBody::Seal`] whose last executed batch is at `index`.
+pub(super) fn create_seal_key(payer: AccountId, index: u64) -> Vec<u8> {
+    [&b"l"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
 }
 
 /// Returns the key of a [`HistoryBody::ForgottenHead`].
@@ -52,6 +95,35 @@ pub(crate) fn find_uncertified_receipt(
     let Some(start) = history.find(&key)? else { return Ok(None) };
     Ok(match &history.read(start)?.0.body {
         HistoryBody::UncertifiedReceipt(receipt) => Some(UncertifiedReceipt::clone(receipt)),
+        _ => None,
+    })
+}
+
+/// Returns the first seal of `payer` that may have executed its batch at `index`.
+pub(crate) fn find_seal(
+    history: &mut dyn HistoryStore,
+    payer: AccountId,
+    index: u64,
+) -> io::Result<Option<Arc<Head>>> {
+    let [first, last] = [index, u64::MAX].map(|index| create_seal_key(payer, index));
+    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
+    Ok(match &history.read(start)?.0.body {
+        HistoryBody::Seal(head) => Some(head.clone()),
+        _ => None,
+    })
+}
+
+/// Returns the header of the last [`UncertifiedReceipt`] of `payer` within `indexes`.
+pub(crate) fn find_last_uncertified_header(
+    history: &mut dyn HistoryStore,
+    payer: AccountId,
+    indexes: RangeInclusive<u64>,
+) -> io::Result<Option<Header>> {
+    let [first, last] = [*indexes.start(), *indexes.end()]
+        .map(|index| create_uncertified_receipt_key(payer, index));
+    let Some(start) = history.find_range(&first, &last, usize::MAX)?.pop() else { return Ok(None) };
+    Ok(match &history.read(start)?.0.body {
+        HistoryBody::UncertifiedReceipt(receipt) => Some(receipt.header.clone()),
         _ => None,
     })
 }

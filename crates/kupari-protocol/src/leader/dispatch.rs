@@ -42,6 +42,8 @@ impl Leader {
             if let Some(recovery) = &mut self.catch_up.lock_recovery {
                 recovery.schedule_query(peer, 0);
             }
+        } else {
+            self.feed.receipt_backup.handle_disconnected();
         }
     }
 

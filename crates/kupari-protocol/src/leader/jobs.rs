@@ -61,6 +61,7 @@ impl Job {
             Self::CatchUp(CatchUpJob::ContinueUpdate(_)) => (peer, 9, None),
             Self::CatchUp(CatchUpJob::AuditHead(_)) => (peer, 10, None),
             Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
+            Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
         }
     }
 
@@ -80,7 +81,7 @@ impl Job {
         match self {
             Self::CatchUp(CatchUpJob::AnswerCutRequest(request)) => get_encoded_size(request),
             // All requesters share the bundle's memory.
-            Self::SendBundle(_) => 0,
+            Self::SendBundle(_) | Self::Feed(FeedJob::AnswerSealQuery { .. }) => 0,
             Self::CatchUp(CatchUpJob::AnswerLockQuery { indexes, .. }) => get_encoded_size(indexes),
             Self::CatchUp(CatchUpJob::ApplyUpdate(update)) => get_encoded_size(update),
             Self::CatchUp(CatchUpJob::ContinueUpdate(update)) => update.byte_count,
@@ -102,6 +103,7 @@ impl Job {
             | Self::Feed(FeedJob::AnswerReceiptQuery(_))
             | Self::SendBundle(_) => 8,
             Self::Feed(FeedJob::CheckReceiptPage(_))
+            | Self::Feed(FeedJob::AnswerSealQuery { .. })
             | Self::CatchUp(CatchUpJob::AuditHead(_))
             | Self::Payments(PaymentsJob::StoreFailedIds { .. }) => 2,
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => {

@@ -110,7 +110,21 @@ impl FailureBackup {
     }
 }
 
-fn is_successor(membership: &Membership, backup_replica: AccountId, owner: AccountId) -> bool {
+/// Iterates over the members that store backups for `owner`, nearest first.
+pub(crate) fn iter_successors(
+    membership: &Membership,
+    owner: AccountId,
+) -> impl Iterator<Item = AccountId> {
+    let accounts = || membership.registry.accounts();
+    let later = accounts().skip_while(move |&peer| peer <= owner);
+    later.chain(accounts().take_while(move |&peer| peer < owner)).take(SUCCESSOR_COUNT)
+}
+
+pub(crate) fn is_successor(
+    membership: &Membership,
+    backup_replica: AccountId,
+    owner: AccountId,
+) -> bool {
     let member_count = membership.registry.account_count();
     let distance = (backup_replica.index() + member_count - owner.index()) % member_count;
     (1..=SUCCESSOR_COUNT).contains(&distance)

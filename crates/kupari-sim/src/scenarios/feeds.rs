@@ -15,10 +15,11 @@ use crate::simulation::Simulation;
 const PAYER: AccountId = AccountId(1);
 const PAYEE: AccountId = AccountId(2);
 
-/// Starts members that retain no batches, so that only a payer and its payee have its details.
+/// Starts members that retain no batches and back up no receipts, so that only a payer and its payee have its details.
 fn start_without_retention() -> Outcome<Simulation> {
     let mut config = create_config(7, 0);
     config.tuning.recent_bytes = 0;
+    config.tuning.receipt_backup_count = 0;
     config.tuning.details_timeout_ms = 10_000;
     start_network(config)
 }

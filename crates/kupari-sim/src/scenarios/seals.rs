@@ -236,6 +236,10 @@ fn seal_forgotten_payment(
     let feed = &simulation.groups[PAYEE.index()].client.feed;
     assert!(feed.get_received_total(PAYER) > 0);
     assert!(feed.has_all_details(), "the payee reports the payment without its id");
+    if simulation.hosts[simulation.get_hosts(PAYER)[0]].process.is_none() {
+        simulation.ledger.is_down = false;
+        simulation.start_member(PAYER)?;
+    }
     simulation.wait_for("the forgotten id", |simulation| {
         simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
     })
@@ -260,17 +264,16 @@ fn payee_that_missed_a_seal_gets_its_header_from_the_payer() -> Outcome {
     })
 }
 
-/// A known issue: only the payer keeps the seal's header once a later head has replaced it.
+/// Other members keep the seal's header after a later head has replaced it.
 #[test]
-#[should_panic(expected = "the payee reports the payment without its id")]
-fn payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down() {
+fn payee_that_missed_a_seal_keeps_the_id_while_its_payer_is_down() -> Outcome {
     let crash_payer = |simulation: &mut Simulation| {
         simulation.crash_member(PAYER);
         // The payee must merge a peer's later head before the seal in the ledger's accepted cut.
         simulation.ledger.is_down = true;
         Ok(())
     };
-    seal_forgotten_payment(true, crash_payer).unwrap();
+    seal_forgotten_payment(true, crash_payer)
 }
 
 #[test]
@@ -509,4 +512,65 @@ fn seal_from_a_peer_lets_nobody_spend_released_funds() -> Outcome {
     let skip = simulation.propose_next_batch(&[], &endorsers)?;
     assert!(simulation.create_certificate(&skip).is_none());
     Ok(())
+}
+
+/// The payer loses its disks after `saved_count` payments to a payee that is down, and with one more in
+/// flight if `has_pending_batch`. It must have every id again before the payee returns.
+fn lose_disks_while_payee_is_down(saved_count: usize, has_pending_batch: bool) -> Outcome {
+    let mut simulation = start_members(10)?;
+    simulation.crash_member(PAYEE);
+    simulation.run_for(5_000)?;
+    for _ in 0..saved_count {
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+    }
+    if has_pending_batch {
+        simulation.divert_batches();
+        simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+        let payment = simulation.capture_batch(false)?;
+        simulation.collect_shares(&payment, &list_members(3..10))?;
+    }
+    simulation.run_for(1_000)?;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.network.filter = None;
+    let payment_count = saved_count + usize::from(has_pending_batch);
+    simulation.wait_for("the backed-up ids", |simulation| {
+        let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref().unwrap();
+        let state = process.node.get_committed_state();
+        state.cut().get_totals(PAYER).get(PAYEE) >= payment_count as u64
+            && !state.has_forgotten_ids()
+    })?;
+    simulation.start_member(PAYEE)?;
+    simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
+    let feed = &simulation.groups[PAYEE.index()].client.feed;
+    assert!(feed.get_received_total(PAYER) > 0 && feed.has_all_details());
+    simulation.finish()
+}
+
+#[test]
+fn payer_recovers_the_saved_ids_of_a_payee_that_is_down() -> Outcome {
+    lose_disks_while_payee_is_down(3, false)
+}
+
+#[test]
+fn payer_recovers_the_pending_ids_of_a_payee_that_is_down() -> Outcome {
+    lose_disks_while_payee_is_down(0, true)?;
+    lose_disks_while_payee_is_down(2, true)
+}
+
+/// Outside the fault model: the link to the payee drops the details, and stays open until the disk loss.
+#[test]
+#[should_panic(expected = "the payee reports the payment without its id")]
+fn payer_keeps_the_ids_that_no_other_member_received() {
+    let lose_disks = || {
+        let mut simulation = start_members(7)?;
+        simulation.set_filter(|from, to, message| {
+            (from, to) != (PAYER, PAYEE) || !matches!(message, PeerMessage::Feed(_))
+        });
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+        simulation.restore_member(PAYER, DiskImage::default())?;
+        simulation.network.filter = None;
+        simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
+        Outcome::Ok(simulation.groups[PAYEE.index()].client.feed.has_all_details())
+    };
+    assert!(lose_disks().unwrap(), "the payee reports the payment without its id");
 }

@@ -60,6 +60,17 @@ impl Cluster {
         cluster
     }
 
+    /// Like [`Self::start_with`], but only a payer and its payee have a payment's id, as after the
+    /// backup at the payer's successors has overflowed.
+    pub async fn start_without_receipt_backup(options: &DevnetOptions) -> Self {
+        let cluster = Self::create(options).await;
+        for node in cluster.list_nodes() {
+            cluster.edit_config(node, |config| config.receipt_backup_count = Some(0));
+        }
+        cluster.up().await.unwrap();
+        cluster
+    }
+
     /// Writes the files of a devnet with `options`, but starts nothing.
     pub async fn create(options: &DevnetOptions) -> Self {
         Self::create_with(|directory, launcher| Devnet::create(directory, options, launcher)).await

@@ -168,7 +168,8 @@ async fn recover_under_load(cluster: &Cluster, payments: &[Payment]) {
 }
 
 async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replica_count: u8) {
-    let cluster = Cluster::start_uniform(replica_count).await;
+    let cluster =
+        Cluster::start_without_receipt_backup(&create_uniform_options(4, replica_count)).await;
     let (client, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
     let scenario = async |load: &RetryingLoad| {
         let to_online = cluster.pay("to-online", MEMBER, 1, 100).await;

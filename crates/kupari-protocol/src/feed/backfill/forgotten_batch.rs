@@ -3,17 +3,26 @@
 //! A payee that stored the remittances has the only copy of the ids. If it is away at that time, it
 //! later merges a cut beyond the batch, and never sees the certificate. So it keeps its part of the
 //! batch, and the payer keeps the certificate and shows it with its answers to receipt queries.
+//! If a seal executed the batch, every member keeps that seal for the payee.
 
 use std::io;
 
-use kupari_types::{AccountId, Head, HeaderBody, Receipt};
+use kupari_types::{AccountId, Head, Receipt, get_generation};
+use rand::seq::IndexedRandom;
 
-use crate::history::forgotten::{find_forgotten_head, find_uncertified_receipt};
-use crate::history::{HistoryBody, HistoryRecord};
+use crate::history::forgotten::{
+    find_forgotten_head, find_last_uncertified_header, find_uncertified_receipt,
+    get_certified_index,
+};
+use crate::history::query::has_remittances;
+use crate::history::{HistoryBody, HistoryRecord, HistoryStore};
 use crate::message::Direction::{Incoming, Outgoing};
-use crate::message::ReceiptQuery;
+use crate::message::{FeedMessage, ReceiptQuery};
 use crate::state::Committed;
 use crate::step::Step;
+
+/// The number of random members that get each query for a seal.
+const SEAL_QUERY_PEER_COUNT: usize = 8;
 
 /// Keeps the member's own head, if it may certify payments that the history lacks.
 pub(super) fn keep_forgotten_head(step: &mut Step) {
@@ -47,22 +56,39 @@ pub(crate) fn complete_receipt(
     head: &Head,
 ) -> io::Result<Option<Receipt>> {
     let (payer, payee) = (head.header().payer, step.member);
-    let index = match head.header().body {
-        HeaderBody::Seal { previous_index } => previous_index,
-        _ => head.header().index,
-    };
+    let index = get_certified_index(head);
     let state = step.state();
     let is_complete = state.get_uncovered_amount(Incoming, payer) == 0
         && state.get_coverage(Incoming, payer).hole.is_none();
     if !is_complete
         && !state.imported_receipts().contains_key(&(payer, index))
         && let Some(kept) = find_uncertified_receipt(committed.history, payer, index)?
-        && let Head { certified, signature } =
-            head.certify_previous(&kept.header).unwrap_or_else(|| head.clone())
-        && certified.header == kept.header
     {
-        let (chunks, remittances) = (kept.chunks, Some(kept.remittances));
-        return Ok(Some(Receipt { certified, signature, payee, chunks, remittances }));
+        return Ok(kept.complete_with_head(head, payee));
     }
     Ok(None)
+}
+
+/// Asks other members for the seal of `payer` that may have executed a batch whose details the feed
+/// lacks. The payer may be down, or have lost that seal with its disks.
+pub(super) fn query_seal(
+    step: &mut Step,
+    history: &mut dyn HistoryStore,
+    payer: AccountId,
+) -> io::Result<()> {
+    let state = step.state();
+    let head_index = state.cut().get_index(payer);
+    let is_incomplete = state.get_uncovered_amount(Incoming, payer) > 0
+        || state.get_coverage(Incoming, payer).hole.is_some();
+    if is_incomplete
+        && let Some(header) = find_last_uncertified_header(history, payer, 0..=head_index)?
+        && header.generation() < get_generation(head_index)
+        && !has_remittances(history, &header)?
+    {
+        let peers = step.list_reachable_peers();
+        for &peer in Vec::from_iter(peers.sample(&mut step.rng, SEAL_QUERY_PEER_COUNT)) {
+            step.send(peer, FeedMessage::SealQuery { payer, index: header.index });
+        }
+    }
+    Ok(())
 }

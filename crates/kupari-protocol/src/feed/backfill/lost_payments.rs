@@ -5,6 +5,7 @@ use std::ops::Range;
 use kupari_types::{AccountId, Receipt};
 
 use crate::api::{Failure, MissingRange};
+use crate::feed::receipt_backup::RecoveredReceipts;
 use crate::feed::record::FeedRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::Outgoing;
@@ -31,6 +32,21 @@ pub(super) fn recover_payments(step: &mut Step, receipt: Receipt) {
     if let Some(range) = unrecovered {
         step.record(HistoryRecord::AppendHistory(HistoryBody::Unrecovered(range)));
     }
+}
+
+/// Records the backed-up receipts that directly follow the recovered payments to `payee`. Returns
+/// whether there was one.
+pub(super) fn recover_from_backup(
+    step: &mut Step,
+    receipts: &mut RecoveredReceipts,
+    payee: AccountId,
+) -> bool {
+    let mut has_recovered = false;
+    while let Some(receipt) = receipts.take_next_receipt(step, payee) {
+        recover_payments(step, receipt);
+        has_recovered = true;
+    }
+    has_recovered
 }
 
 /// Ends the recovery of the payments to `payee`. Those that remain without a receipt are among `sequences`.

@@ -18,6 +18,7 @@ use crate::feed::backfill::{complete_receipt, create_receipt_page, find_queried_
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
+use crate::history::forgotten::find_seal;
 use crate::leader::Leader;
 use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
@@ -92,6 +93,14 @@ impl Leader {
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
                     if let Some(page) = page {
                         step.send(peer, FeedMessage::ReceiptPage(page));
+                    }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerSealQuery { payer, index }) => {
+                    let head = catch_damage(find_seal(committed.history, payer, index))?;
+                    self.jobs.charge_answer(now_ms, peer, AUDIT_BYTES_PER_HEADER);
+                    if let Ok(Some(head)) = head {
+                        step.send(peer, CatchUpMessage::AuditHead(head));
                     }
                     Ok(())
                 }

@@ -77,7 +77,7 @@ impl MemberState {
 
     /// Returns whether the member may have paid an id that it does not know, apart from the payments
     /// that an operator has reconciled.
-    pub(crate) fn has_forgotten_ids(&self) -> bool {
+    pub fn has_forgotten_ids(&self) -> bool {
         self.iter_unrecovered_payees()
             .any(|payee| !self.payments.reconciled_payees.contains(&payee))
     }

@@ -9,7 +9,9 @@ use kupari_client::api::{
 };
 
 use super::submit_payment;
-use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success, wait_until};
+use crate::harness::{
+    Cluster, DEPOSIT, create_options, expect_failure, expect_success, wait_until,
+};
 use crate::scenario::{MEMBER, read_feed};
 
 const OFFLINE_PAYEE: u16 = 1;
@@ -32,7 +34,7 @@ async fn forget_payments(cluster: &Cluster, ids: &[&str]) {
 
 #[tokio::test]
 async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
     let client = cluster.create_client(MEMBER);
     forget_payments(&cluster, &["redirected", "cancelled"]).await;
     let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
@@ -85,7 +87,7 @@ async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
 
 #[tokio::test]
 async fn balance_and_later_statements_are_right_before_the_payee_returns() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
     let client = cluster.create_client(MEMBER);
     forget_payments(&cluster, &["old"]).await;
     let start = client.call(NodeClient::get_balance).await.unwrap();
@@ -111,7 +113,7 @@ async fn balance_and_later_statements_are_right_before_the_payee_returns() {
 
 #[tokio::test]
 async fn check_and_search_do_not_omit_a_forgotten_payment() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
     forget_payments(&cluster, &["paid"]).await;
     let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
     let not_ready = Some(ErrorCode::NotReady);

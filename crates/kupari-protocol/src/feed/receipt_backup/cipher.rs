@@ -1,0 +1,42 @@
+//! Encrypts backed-up receipts, so that only their payer can read or create one.
+
+use bytes::Bytes;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::{Digest, Domain};
+use rand::RngExt;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+use super::BackupItem;
+use crate::step::Step;
+
+/// Separates these keys from the other hashes of the member's secret. No id has this length.
+const KEY_LABEL: u32 = u32::MAX - 1;
+
+type Salt = [u8; 16];
+
+/// A key encrypts one item, so its nonce is constant.
+fn derive_key(step: &Step, salt: &Salt) -> (LessSafeKey, Nonce) {
+    let key = Digest::compute(Domain::MemberSecret, &(step.working.failure_key.0, KEY_LABEL, salt));
+    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("a digest has the size of a key");
+    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+}
+
+/// Returns the ciphertext, its tag and the salt.
+pub(super) fn encrypt_item(step: &mut Step, item: &BackupItem) -> Bytes {
+    let mut bytes = encode(item);
+    // A process that is resumed from a memory snapshot repeats its random numbers.
+    let seed = (step.working.failure_key.0, KEY_LABEL - 1, step.rng.random::<Salt>(), &bytes);
+    let salt: Salt = Digest::compute(Domain::MemberSecret, &seed).0.as_chunks().0[0];
+    let (key, nonce) = derive_key(step, &salt);
+    key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
+        .expect("a receipt is far below the cipher's limit of 256 GiB");
+    bytes.extend(salt);
+    bytes.into()
+}
+
+/// Returns `None` unless this member encrypted `bytes`.
+pub(super) fn decrypt_item(step: &Step, bytes: &[u8]) -> Option<BackupItem> {
+    let (ciphertext, salt) = bytes.split_last_chunk()?;
+    let (key, nonce) = derive_key(step, salt);
+    decode(key.open_in_place(nonce, Aad::empty(), &mut ciphertext.to_vec()).ok()?).ok()
+}
