@@ -30,6 +30,7 @@ mod lifecycle;
 mod limits;
 mod link;
 mod overload;
+mod probe;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -110,6 +111,8 @@ pub enum Event {
     Message { from: Endpoint, bytes: Bytes },
     /// Messages to `endpoint` now use another connection, or none. Earlier ones may have been lost.
     Link { endpoint: Endpoint, is_connected: bool },
+    /// The machine of a sibling has not answered [`Transport::probe_sibling`].
+    Unreachable { replica: ReplicaId },
 }
 
 /// All links of one node. Dropping it closes them.
@@ -121,6 +124,8 @@ pub struct Transport {
     link_events: VecDeque<Event>,
     connections: mpsc::Receiver<Connection>,
     sibling_drivers: FuturesUnordered<BoxFuture<'static, ()>>,
+    /// Each returns its sibling if that has not answered.
+    probes: FuturesUnordered<BoxFuture<'static, Option<ReplicaId>>>,
     siblings: LinkGroup,
     peers: LinkGroup,
     forwarding: Forwarding,
@@ -190,6 +195,7 @@ impl Transport {
             link_events: VecDeque::new(),
             connections,
             sibling_drivers: FuturesUnordered::new(),
+            probes: FuturesUnordered::new(),
             siblings: LinkGroup::new(&SIBLING_LIMITS, None, sibling_scheduler),
             peers: LinkGroup::new(&PEER_LIMITS, Some(peer_budget), peer_scheduler),
             forwarding,
@@ -347,6 +353,10 @@ impl Transport {
                 }
                 () = async {}, if !self.link_events.is_empty() => None,
                 report = self.siblings.reports.recv() => report,
+                Some(unreachable) = self.probes.next() => {
+                    self.link_events.extend(unreachable.map(|replica| Event::Unreachable { replica }));
+                    continue;
+                }
                 Some(connection) = self.connections.recv() => {
                     self.open_link(connection);
                     continue;

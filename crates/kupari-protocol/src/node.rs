@@ -253,6 +253,9 @@ impl<H: HistoryStore> Node<H> {
                     self.handle_peer_link(member, is_connected);
                 }
             }
+            Input::SiblingUnreachable(replica) => {
+                self.replica.handle_unanswered_probe(now, replica)
+            }
             Input::SiblingStopped(replica) => self.replica.note_stopped_sibling(replica),
             Input::SiblingReceiving(replica) => {
                 if self.replica.handle_partial_message(now, replica) {
@@ -558,6 +561,7 @@ impl<H: HistoryStore> Node<H> {
                 Output::SwapWriterRecord { expected, record } => {
                     Effect::SubmitTransaction(Transaction::SwapWriterRecord { expected, record })
                 }
+                Output::ProbeSibling(replica) => Effect::ProbeSibling(replica),
                 Output::Handover { successor, impairment } => {
                     tracing::warn!(successor, "handing over, because this node {impairment}");
                     continue;

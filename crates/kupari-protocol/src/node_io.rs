@@ -33,6 +33,8 @@ pub enum Input {
     SiblingLink { replica: ReplicaId, is_connected: bool },
     /// Another node of this member refused a connection, so its process has probably ended.
     SiblingStopped(ReplicaId),
+    /// The machine of another node of this member has not answered an [`Effect::ProbeSibling`].
+    SiblingUnreachable(ReplicaId),
     /// Part of a large message has arrived from another node of this member.
     SiblingReceiving(ReplicaId),
     /// A client's call.
@@ -85,6 +87,9 @@ pub enum Effect {
     SetLeading(bool),
     /// Whether this node should have links to other members even if it does not lead.
     SetStandby(bool),
+    /// Test whether the machine of another node of this member accepts or refuses connections. If it
+    /// does neither, pass [`Input::SiblingUnreachable`].
+    ProbeSibling(ReplicaId),
     /// Atomically replaces the stored table. No other follows before [`Input::WitnessTableStored`].
     StoreWitnessTable(WitnessTable),
     /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.

@@ -30,6 +30,8 @@ impl Config {
 pub struct Timeouts {
     /// The interval between heartbeats, and between pre-votes while there is no leader.
     pub heartbeat_ms: u64,
+    /// The silence after which a sibling's machine is probed.
+    pub probe_ms: u64,
     /// The silence after which a sibling counts as failed.
     pub election_ms: u64,
     /// How long a node of a pair waits for a complete quorum of witnesses, once it has a partial
@@ -54,6 +56,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             heartbeat_ms: 200,
+            probe_ms: 250,
             election_ms: 1_000,
             fallback_ms: 500,
             idle_claim_ms: 5_000,

@@ -13,6 +13,7 @@ mod leader;
 mod ledger_relay;
 mod memory_revert;
 mod overload;
+mod probe;
 mod progress;
 mod register;
 mod rollback;
@@ -72,6 +73,9 @@ pub enum Output {
         /// Its replacement.
         record: WriterRecord,
     },
+    /// Open connections to this sibling's machine, and call [`Replica::handle_unanswered_probe`] if
+    /// it neither accepts nor refuses any.
+    ProbeSibling(ReplicaId),
     /// Tell the operator that this node has resigned.
     Handover {
         /// The node that is to lead.
@@ -98,6 +102,8 @@ struct Sibling {
     heard_ms: u64,
     /// When its latest complete message arrived. `heard_ms` also counts parts of a message.
     last_message_ms: u64,
+    /// It has been silent for [`Timeouts::probe_ms`](crate::Timeouts::probe_ms) since that message.
+    is_late: bool,
     is_link_closed: bool,
     is_stopped: bool,
     is_learner: bool,
@@ -159,6 +165,8 @@ pub struct Replica {
     next_broadcast_ms: u64,
     /// Until then, this node lets the candidate that it voted for finish.
     next_candidacy_ms: u64,
+    /// Until then, a late message starts no probe.
+    next_probe_ms: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -198,6 +206,7 @@ impl Replica {
             confirmed_round: 0,
             next_broadcast_ms: 0,
             next_candidacy_ms: 0,
+            next_probe_ms: 0,
             outputs: VecDeque::new(),
             config,
         }
@@ -222,6 +231,7 @@ impl Replica {
             self.next_broadcast_ms = self.clock.get_ms() + self.config.timeouts.heartbeat_ms;
         }
         self.forget_silent_siblings();
+        self.advance_probe();
         self.advance_follower();
         self.advance_takeover(is_broadcast_due);
         self.advance_election(is_broadcast_due);
@@ -237,7 +247,7 @@ impl Replica {
     /// Returns the [`Time::monotonic_ms`] at which to call [`advance`](Self::advance) next.
     pub fn get_deadline_ms(&self) -> u64 {
         let timeouts = &self.config.timeouts;
-        let deadline_ms = self.clock.to_monotonic_ms(match self.role {
+        let role_deadline_ms = match self.role {
             _ if self.log.has_unwritten_entries() || self.has_unsent_round() => 0,
             Role::Leader(_) if self.siblings.is_empty() => self.clock.get_ms() + IDLE_DEADLINE_MS,
             // Heartbeats arrive before this deadline, so an idle follower's timer never fires.
@@ -245,7 +255,9 @@ impl Replica {
                 (heard_ms + timeouts.election_ms).min(self.clock.get_step_limit_ms())
             }
             _ => self.next_broadcast_ms,
-        });
+        };
+        let deadline_ms =
+            self.clock.to_monotonic_ms(role_deadline_ms.min(self.get_probe_deadline_ms()));
         if self.log.has_pending_writes() && !self.siblings.is_empty() {
             deadline_ms.min(self.disk_clock.to_monotonic_ms(self.disk_clock.get_step_limit_ms()))
         } else {

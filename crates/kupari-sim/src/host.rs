@@ -334,6 +334,7 @@ impl Simulation {
                 let delay_ms = self.rng.random_range(0..=MAX_PAGE_CHECK_MS);
                 self.queue.schedule(delay_ms, Event::Deliver(id, input));
             }
+            Effect::ProbeSibling(replica) => self.probe_sibling(id, replica),
             Effect::SetStandby(is_standby) => {
                 process.is_standby = is_standby;
                 self.schedule_link_refresh();

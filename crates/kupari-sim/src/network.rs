@@ -19,6 +19,7 @@ use crate::report::{Outcome, require};
 use crate::simulation::{Event, Simulation};
 
 const MAX_LONG_DELAY_MS: u64 = 4_000;
+const PROBE_TIMEOUT_MS: u64 = 200;
 const MEAN_LINK_DETECTION_MS: u64 = 15;
 
 /// Decides, from the sender and the receiver, whether a peer message is delivered.
@@ -221,6 +222,22 @@ impl Simulation {
             from,
             message: decode(&bytes).expect("a node's own message decodes"),
         });
+    }
+
+    /// A probe fails across a partition, and sometimes on a network that loses packets.
+    pub fn probe_sibling(&mut self, id: ProcessId, replica: ReplicaId) {
+        let sibling = self.groups[self.hosts[id.host].group].hosts[usize::from(replica)];
+        let is_blocked = |partition: &Partition| {
+            partition.blocks(id.host, sibling) || partition.blocks(sibling, id.host)
+        };
+        let loss_probability = self.network.config.loss_probability;
+        if self.network.partitions.values().any(is_blocked)
+            || loss_probability > 0.0 && self.rng.random_bool(loss_probability)
+        {
+            self.report.increment("unanswered probe");
+            let input = Input::SiblingUnreachable(replica).into();
+            self.queue.schedule(PROBE_TIMEOUT_MS, Event::Deliver(id, input));
+        }
     }
 
     pub fn transmit(

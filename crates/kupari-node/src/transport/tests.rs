@@ -140,7 +140,10 @@ impl TestNode {
         loop {
             let event = timeout(TIMEOUT, self.events.recv()).await.unwrap().unwrap();
             let (Event::Message { from: source, .. } | Event::Link { endpoint: source, .. }) =
-                event;
+                event
+            else {
+                panic!("unexpected {event:?}")
+            };
             if source == endpoint {
                 return event;
             }
@@ -157,6 +160,7 @@ impl TestNode {
             match self.receive_event(from).await {
                 Event::Message { bytes, .. } => return bytes,
                 Event::Link { is_connected, .. } => assert!(is_connected, "lost {from:?}"),
+                event => panic!("unexpected {event:?}"),
             }
         }
     }

@@ -24,6 +24,8 @@ pub(super) struct FollowerState {
     promotion_index: Option<u64>,
     mismatch: Option<Mismatch>,
     pub is_ack_due: bool,
+    /// When the latest append with entries arrived.
+    pub received_entries_ms: Option<u64>,
     /// The leader excludes this node, which therefore cannot help to replace a sibling.
     pub is_excluded: bool,
 }
@@ -107,6 +109,9 @@ impl Replica {
                 append.exclusion.filter(|exclusion| exclusion.replica != self.config.replica);
             follower.is_excluded = exclusion.is_none() && append.exclusion.is_some();
             self.exclusion = exclusion.map(|exclusion| Exclusion { is_agreed: false, ..exclusion });
+        }
+        if !append.entries.is_empty() {
+            follower.received_entries_ms = Some(self.clock.get_ms());
         }
         follower.required_index = append.required_index;
         follower.promotion_index = follower.promotion_index.or(append.promotion_index);

@@ -18,6 +18,7 @@ impl Replica {
         self.update_clocks(now);
         let Message { sender, recipient_boot_id, replicas, record, fitness, body, .. } = message;
         let (own_fitness, now_ms) = (self.get_fitness(), self.clock.get_ms());
+        self.end_silence(from, sender.boot_id);
         let Some(sibling) = self.siblings.get_mut(&from) else { return };
         sibling.has_different_replicas = replicas != self.config.replicas;
         if sibling.has_different_replicas {

@@ -16,6 +16,7 @@ use crate::node::{Node, Process, decode_state};
 use crate::witnesses::Witnesses;
 
 pub const STEP_MS: u64 = 5;
+pub const PROBE_TIMEOUT_MS: u64 = 200;
 pub const BLOCK_MS: u64 = 2_000;
 /// Five entries of this size exceed the tail that a leader keeps in memory.
 pub const LARGE_ENTRY_BYTES: usize = 300_000;
@@ -25,6 +26,8 @@ static ENTRY_DATA: [u8; LARGE_ENTRY_BYTES] = [0; LARGE_ENTRY_BYTES];
 pub enum Packet {
     Message(Box<Message>),
     SnapshotRequest,
+    /// The end of a probe that the sender's machine has not answered.
+    ProbeTimeout,
     /// With the last position of the leader's log.
     Install(Install, Position),
 }
@@ -61,6 +64,8 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(usize, usize)>,
     /// The (sender, recipient) pairs whose messages wait.
     pub held_links: BTreeSet<(usize, usize)>,
+    /// The nodes whose machines answer no probe.
+    pub unreachable_nodes: BTreeSet<usize>,
     pub checker: Checker,
     pub rng: StdRng,
     pub now_ms: u64,
@@ -84,6 +89,7 @@ impl Cluster {
             conditions: Conditions::default(),
             cut_links: BTreeSet::new(),
             held_links: BTreeSet::new(),
+            unreachable_nodes: BTreeSet::new(),
             checker: Checker::default(),
             rng: StdRng::seed_from_u64(seed),
             now_ms: 0,
@@ -318,6 +324,7 @@ impl Cluster {
                     && format!("{message:?}").contains("body: RecoveryVote }");
                 process.replica.handle_message(now, from as u8, *message);
             }
+            Packet::ProbeTimeout => process.replica.handle_unanswered_probe(now, from as u8),
             Packet::SnapshotRequest => {
                 if let Some(install) =
                     process.replica.create_install(from as u8, process.encode_state())
@@ -414,6 +421,14 @@ impl Cluster {
                 Output::SwapWriterRecord { expected, record } => {
                     self.ledger.transactions.push((expected, record))
                 }
+                Output::ProbeSibling(replica)
+                    if self.unreachable_nodes.contains(&replica.into()) =>
+                {
+                    self.packet_count += 1;
+                    let key = (self.now_ms + PROBE_TIMEOUT_MS, self.packet_count);
+                    self.packets.insert(key, (replica.into(), node, Packet::ProbeTimeout));
+                }
+                Output::ProbeSibling(_) => {}
                 Output::Handover { .. } => self.handover_count += 1,
             }
         }

@@ -16,7 +16,7 @@ const FAULTS: [fn(&mut Node); 4] = [
 ];
 
 /// Appends an entry on each leader every 100 ms.
-fn run_load(cluster: &mut Cluster, duration_ms: u64) {
+pub fn run_load(cluster: &mut Cluster, duration_ms: u64) {
     for _ in 0..duration_ms / 100 {
         for leader in cluster.iter_leaders().collect::<Vec<_>>() {
             cluster.append(leader, 1);

@@ -8,6 +8,7 @@ mod memory_snapshot;
 mod migration;
 mod node;
 mod pair;
+mod probes;
 mod random_faults;
 mod rollback;
 mod single;
