@@ -14,6 +14,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Column profiles](decisions/column-profiles.md)
 - [Changing the committee](decisions/committee-handover.md)
 - [The issuer signs the genesis, which sets a minimum bond and forbids the old header formats](decisions/confirmed-genesis.md)
+- [The collapse on a congested site](decisions/congestion.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
 - [Seals that members demand to end a handover](decisions/demanded-seals.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
