@@ -110,7 +110,7 @@ signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
   // Mail and chat programs add spaces, invisible characters and quotes around what is copied.
   const text = tokenInput.value.replace(/[^!-~]/g, "");
-  void signIn(/kupari_[0-9a-f]{64}/.exec(text)?.[0] ?? text);
+  void signIn(/kupari_(?:m_)?[0-9a-f]{64}/.exec(text)?.[0] ?? text);
 });
 const storedToken = sessionStorage.getItem(TOKEN_KEY);
 if (storedToken === null) {

@@ -98,6 +98,29 @@ pub fn format_signed_decimal(amount_minor: i128) -> String {
     if amount_minor < 0 { format!("-{magnitude}") } else { magnitude }
 }
 
+/// Like [`minor_units`], for an amount that may be absent or null.
+pub mod optional_minor_units {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Amount(#[serde(with = "super::minor_units")] u64);
+
+    /// Writes `amount` as a string or null.
+    pub fn serialize<S: Serializer>(
+        amount: &Option<u64>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        amount.map(Amount).serialize(serializer)
+    }
+
+    /// Reads a string of digits or null.
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<u64>, D::Error> {
+        Ok(Option::<Amount>::deserialize(deserializer)?.map(|amount| amount.0))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

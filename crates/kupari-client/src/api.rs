@@ -1,5 +1,6 @@
 //! The JSON bodies of the node API. The node, its OpenAPI document and the client all use these.
 
+mod access;
 mod account;
 mod check;
 mod event;
@@ -11,6 +12,9 @@ mod search;
 mod statement;
 mod status;
 
+pub use access::{
+    ApprovalRequest, AuditEntry, AuditPage, AuditQuery, NewToken, Permission, Token, TokenList,
+};
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
 pub use check::{DuplicateCriterion, DuplicateQuery, PaymentCheck, PaymentCheckList};
 pub use event::{

@@ -1,5 +1,6 @@
 //! The client of one node.
 
+mod access;
 mod download;
 mod events;
 mod reports;
@@ -146,7 +147,27 @@ impl NodeClient {
         payments: &[NewPayment],
         wait: Duration,
     ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
-        let request = self.create_waiting_request(Method::POST, &["v1", "payments", "bulk"], wait);
+        self.submit_bulk(payments, wait, &[]).await
+    }
+
+    /// Like [`Self::submit_payments`], but all `payments` are saved in one batch, or none is.
+    pub async fn submit_atomically(
+        &self,
+        payments: &[NewPayment],
+        wait: Duration,
+    ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
+        self.submit_bulk(payments, wait, &[("atomic", true)]).await
+    }
+
+    async fn submit_bulk(
+        &self,
+        payments: &[NewPayment],
+        wait: Duration,
+        query: &[(&str, bool)],
+    ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
+        let request = self
+            .create_waiting_request(Method::POST, &["v1", "payments", "bulk"], wait)
+            .query(query);
         let response: BulkResponse =
             fetch_json(request.json(&BulkRequest { payments: payments.into() })).await?;
         let results = response.data.into_iter().map(|result| match result {

@@ -5,6 +5,9 @@
 
 mod account;
 mod account_events;
+mod approvals;
+mod atomic;
+mod audit;
 mod authorization;
 mod budget;
 mod certificate;
@@ -36,7 +39,9 @@ mod slots;
 mod statements;
 mod threads;
 mod token;
+mod token_cache;
 mod token_info;
+mod tokens;
 mod views;
 mod volumes;
 
@@ -47,7 +52,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use kupari_client::api::Status;
 use kupari_pool::Pool;
 use kupari_protocol::api::{AccountRequest, FeedRequest, Request, RequestError, Response};
@@ -173,8 +178,8 @@ pub async fn serve_listener(
         tracing::error!("clients will refuse the API's certificate: {error:#}");
     }
     let api = Arc::new(Api {
+        tokens: TokenSet::new(config.tokens, config.source_file, node.clone()),
         node,
-        tokens: TokenSet::new(config.tokens, config.source_file),
         request_quota: Quota::new(
             "api.max_requests_per_second",
             config.max_requests_per_second.get(),
@@ -237,6 +242,12 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/payments/{id}", get(payments::get_payment))
         .route("/v1/payments/{id}/confirm", post(payments::confirm_payment))
         .route("/v1/payments/{id}/cancel", post(payments::cancel_payment))
+        .route("/v1/payments/{id}/approve", post(approvals::approve_payment))
+        .route("/v1/payments/{id}/release", post(approvals::release_payment))
+        .route("/v1/approvals", post(approvals::approve_payments))
+        .route("/v1/audit", get(audit::list_audit_entries))
+        .route("/v1/tokens", post(tokens::create_token).get(tokens::list_tokens))
+        .route("/v1/tokens/{name}", delete(tokens::revoke_token))
         .route("/v1/payment-checks", post(checks::check_payments))
         .route("/v1/payment-checks/duplicates", post(checks::list_duplicates))
         .route("/v1/abstention/end", post(account::end_abstention))

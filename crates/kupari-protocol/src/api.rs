@@ -3,7 +3,9 @@
 //! The leader executes every [`Request`]; another node forwards it. A [`Response`] reflects only
 //! committed state, and includes everything that the leader had decided before the request.
 
+mod access;
 mod balance;
+mod controls;
 mod event;
 mod listing;
 mod path_id;
@@ -16,7 +18,9 @@ mod view;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Receipt;
 
+pub use self::access::*;
 pub use self::balance::*;
+pub use self::controls::*;
 pub use self::event::*;
 pub use self::listing::*;
 pub use self::path_id::*;
@@ -25,6 +29,7 @@ pub use self::quoted_key::*;
 pub use self::statement::*;
 pub use self::status::*;
 pub use self::view::*;
+pub use crate::access::request::AccessRequest;
 pub use crate::clients::request::AccountRequest;
 pub use crate::feed::request::FeedRequest;
 use crate::formats::define_tagged_union;
@@ -56,21 +61,27 @@ define_tagged_union! {
         Queue(QueueRequest),
         Feed(FeedRequest),
         Account(AccountRequest),
+        Access(AccessRequest),
     }
 }
 
 impl Request {
     /// Returns how long the leader may hold the request for a final status or an event.
     pub fn get_wait_ms(&self) -> u64 {
-        match *self {
-            Self::Queue(
-                QueueRequest::Submit { wait_ms, .. }
-                | QueueRequest::SubmitWithQuotedKey { wait_ms, .. }
-                | QueueRequest::SubmitChecked { wait_ms, .. },
-            )
-            | Self::Feed(FeedRequest::GetEvents { wait_ms, .. }) => wait_ms.min(MAX_WAIT_MS).into(),
+        let wait_ms = match self {
+            Self::Queue(request)
+            | Self::Access(AccessRequest::Execute(_, Operation::Queue(request))) => {
+                match *request {
+                    QueueRequest::Submit { wait_ms, .. }
+                    | QueueRequest::SubmitWithQuotedKey { wait_ms, .. }
+                    | QueueRequest::SubmitChecked { wait_ms, .. } => wait_ms,
+                    _ => 0,
+                }
+            }
+            Self::Feed(FeedRequest::GetEvents { wait_ms, .. }) => *wait_ms,
             _ => 0,
-        }
+        };
+        wait_ms.min(MAX_WAIT_MS).into()
     }
 }
 
@@ -87,6 +98,8 @@ pub enum Response {
     Listing(Listing),
     Done,
     IdFailures(Vec<Option<Failure>>),
+    Token(Box<Token>),
+    Tokens(Option<TokenList>),
 }
 
 /// Why a [`Request`] failed as a whole.
@@ -114,6 +127,11 @@ pub enum RequestError {
     /// Nothing took effect.
     #[error("the check with this check_version may have missed another payment; repeat the check")]
     CheckOutdated,
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    /// No payment of an atomic request was accepted, because of the one at this index.
+    #[error("{1}")]
+    AtomicRow(u32, PaymentError),
 }
 
 impl RequestError {

@@ -9,9 +9,11 @@
 
 mod aliases;
 mod anchoring;
+mod atomic;
 mod cancellations;
 mod capacity;
 mod lookups;
+mod operations;
 mod queue_changes;
 pub(crate) mod request;
 mod requeue;
@@ -25,9 +27,12 @@ use std::io;
 use kupari_replication::Term;
 use kupari_types::text::may_have_equivalent;
 
+use crate::access::Actor;
+use crate::access::tokens::{RevocationRecovery, authenticate};
 use crate::api::{
-    AccountRequest, AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, FeedRequest,
-    MAX_EVENT_LIMIT, MemberStatus, QueueRequest, Request, RequestError, Response,
+    AccessRequest, AccountRequest, AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor,
+    EventStart, FeedRequest, MAX_EVENT_LIMIT, MemberStatus, Operation, QueueRequest, Request,
+    RequestError, Response,
 };
 use crate::catch_up::audit::import_receipt;
 use crate::chain::Chain;
@@ -46,9 +51,11 @@ use crate::step::Step;
 use crate::step::gate::{Action, CallId};
 use aliases::{find_alias_payment, resolve_quoted_key};
 use anchoring::{Answer, HeldAnswers};
+use atomic::check_group;
 use cancellations::{Cancellations, needs_backup};
 use capacity::ReservedFunds;
 use lookups::Lookups;
+use operations::{execute_request, find_audit_action, split_credential};
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use requeue::requeue_payments;
 use submit::Submit;
@@ -129,6 +136,7 @@ pub(crate) struct Clients {
     alert_version: AlertVersion,
     check_version: CheckVersion,
     cancellations: Cancellations,
+    revocation_recovery: RevocationRecovery,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
     /// Whether a node of the member has yet to return the payments of a discarded log.
@@ -139,12 +147,17 @@ pub(crate) struct Clients {
 /// not depend on that, and stays readable while the skip waits for a quorum or a seal.
 fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
     match request {
+        Request::Access(AccessRequest::Execute(
+            _,
+            Operation::Approve { .. } | Operation::Release { .. },
+        )) => false,
         Request::Account(AccountRequest::GetMemberStatus)
         | Request::Account(AccountRequest::Settle) => true,
         Request::Feed(FeedRequest::GetEvents { .. })
         | Request::Feed(FeedRequest::GetReceipt { .. })
         | Request::Feed(FeedRequest::ImportReceipt(_))
         | Request::Account(AccountRequest::EndAbstention)
+        | Request::Access(_)
         | Request::Account(AccountRequest::GetBalance) => stage == Recovery::Skip,
         Request::Queue(QueueRequest::List(query)) => query.limit == 0 && stage == Recovery::Skip,
         Request::Queue(QueueRequest::Submit { .. })
@@ -234,10 +247,16 @@ impl Clients {
         Payments { batch_builder, failure_backup }: &mut Payments,
         committed: &mut Committed<'_>,
         origin: Origin,
-        mut request: Request,
+        request: Request,
     ) -> io::Result<()> {
+        let (credential, mut request) = split_credential(request);
         let stages = [step.state().recovery(), committed.state.recovery()];
-        if !stages.into_iter().flatten().all(|stage| is_allowed_in_recovery(&request, stage)) {
+        // Until it has its failed ids back, the member cannot know which tokens it has revoked.
+        let is_replicated_token = credential.as_ref().is_some_and(|it| !it.is_configured);
+        if !stages.into_iter().flatten().all(|stage| {
+            is_allowed_in_recovery(&request, stage)
+                && (stage == Recovery::Skip || !is_replicated_token)
+        }) {
             step.respond(origin, Err(create_recovery_error()));
             return Ok(());
         }
@@ -250,9 +269,30 @@ impl Clients {
             return Ok(());
         }
         let wait_until_ms = step.now_ms() + request.get_wait_ms();
+        self.revocation_recovery.revoke_restored_tokens(step);
+        let audit_action = credential.as_ref().and_then(|_| find_audit_action(&request));
+        let actor = match credential.map_or(Ok(Actor::default()), |it| authenticate(step, it)) {
+            Ok(actor) => actor,
+            Err(error) => {
+                self.reject_call(step, origin, error.into());
+                return Ok(());
+            }
+        };
         let work = match request {
             Request::Queue(QueueRequest::Submit { payments, .. }) => {
-                Work::Submit(Submit::accept(step, committed, &mut self.reserved_funds, payments)?)
+                let funds = &mut self.reserved_funds;
+                match check_group(step, committed, &actor, funds.clone(), &payments)? {
+                    Ok(()) => {
+                        Work::Submit(Submit::accept(step, committed, funds, &actor, payments)?)
+                    }
+                    Err(error) => Work::Answer { answer: Err(error), needs_backup: false },
+                }
+            }
+            Request::Access(request) => {
+                let needs_backup =
+                    matches!(request, AccessRequest::Execute(_, Operation::RevokeToken { .. }));
+                let answer = execute_request(step, batch_builder, committed, &actor, request);
+                Work::Answer { answer: catch_damage(answer)?.flatten(), needs_backup }
             }
             Request::Queue(QueueRequest::Requeue { payments, failure_count }) => {
                 let funds = &mut self.reserved_funds;
@@ -263,7 +303,7 @@ impl Clients {
             }) => {
                 resolve_quoted_key(step, committed, &mut payment.remittance.id, quoted_key)?;
                 let funds = &mut self.reserved_funds;
-                Work::Submit(Submit::accept(step, committed, funds, vec![*payment])?)
+                Work::Submit(Submit::accept(step, committed, funds, &actor, vec![*payment])?)
             }
             Request::Queue(QueueRequest::SubmitChecked { mut payment, check_version, .. }) => {
                 if step.working.ids.resolve_id(committed.history, &mut payment.remittance.id)?
@@ -276,15 +316,21 @@ impl Clients {
                     self.check_version.1 += 1;
                 }
                 let funds = &mut self.reserved_funds;
-                Work::Submit(Submit::accept(step, committed, funds, vec![*payment])?)
+                Work::Submit(Submit::accept(step, committed, funds, &actor, vec![*payment])?)
             }
             Request::Feed(FeedRequest::GetEvents { after, limit, .. }) => Work::Events {
                 after,
                 query: PageQuery::new(limit.clamp(1, MAX_EVENT_LIMIT) as usize),
             },
             Request::Queue(QueueRequest::Cancel { ref mut id, may_cancel_withdrawal }) => {
-                if let Err(error) =
-                    catch_damage(cancel_payment(step, committed, id, may_cancel_withdrawal))?
+                if let Err(error) = catch_damage(cancel_payment(
+                    step,
+                    committed,
+                    &actor,
+                    id,
+                    may_cancel_withdrawal,
+                ))?
+                .flatten()
                 {
                     step.respond(origin, Err(error));
                     return Ok(());
@@ -307,8 +353,10 @@ impl Clients {
             }
             Request::Queue(QueueRequest::Confirm { ref mut id }) => {
                 step.working.ids.resolve_id(committed.history, id)?;
-                confirm_payment(step, batch_builder, id);
-                Work::Other(request)
+                match confirm_payment(step, batch_builder, &actor, id) {
+                    Ok(()) => Work::Other(request),
+                    Err(error) => Work::Answer { answer: Err(error), needs_backup: false },
+                }
             }
             Request::Account(AccountRequest::EndAbstention) => {
                 step.record(ChainRecord::SetAbstention(None));
@@ -341,6 +389,7 @@ impl Clients {
             }
             request => Work::Other(request),
         };
+        audit_action.into_iter().for_each(|action| actor.log_action(step, action));
         let search = PaymentSearch::default();
         let call = Call { origin, work, wait_until_ms, is_confirmed: false, search };
         self.payment_count += call.get_payment_count();
@@ -351,6 +400,16 @@ impl Clients {
         }
         self.wait_at_gate(step, call);
         Ok(())
+    }
+
+    /// Answers through the gate, because a deposed leader's state may lack the token that it refuses.
+    fn reject_call(&mut self, step: &mut Step, origin: Origin, error: RequestError) {
+        let (work, search) =
+            (Work::Answer { answer: Err(error), needs_backup: false }, <_>::default());
+        self.wait_at_gate(
+            step,
+            Call { origin, work, wait_until_ms: 0, is_confirmed: false, search },
+        );
     }
 
     fn wait_at_gate(&mut self, step: &mut Step, call: Call) {

@@ -17,7 +17,8 @@
 //! | 128 to 143 | `feed` |
 //! | 144 to 159 | `catch_up` |
 //! | 160 to 175 | `clients` |
-//! | 176 to 255 | Unassigned |
+//! | 176 to 179 | `access` |
+//! | 180 to 255 | Unassigned |
 
 pub(crate) mod limits;
 mod section;

@@ -22,6 +22,7 @@ pub(crate) use crate::payments::state::outbox::{Outbox, PendingBatch, QueueIndex
 pub(crate) use record::Record;
 pub(crate) use working::WorkingState;
 
+use crate::access::state::AccessState;
 use crate::chain::state::ChainState;
 use crate::feed::state::FeedState;
 use crate::history::HistoryStore;
@@ -36,6 +37,7 @@ pub struct MemberState {
     pub(crate) chain: ChainState,
     pub(crate) payments: PaymentsState,
     pub(crate) feed: FeedState,
+    pub(crate) access: AccessState,
 }
 
 impl MemberState {
@@ -46,6 +48,7 @@ impl MemberState {
             chain: ChainState::new(membership),
             payments: PaymentsState::default(),
             feed: FeedState::new(membership),
+            access: AccessState::default(),
         }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! `run` is synchronous. An asynchronous command puts `#[tokio::main]` on its `run`.
 
+mod approve;
+mod audit;
 mod backup;
 mod balance;
 mod bench;
@@ -24,12 +26,14 @@ mod pay;
 mod payments;
 mod receipt;
 mod reconcile;
+mod release;
 mod restore;
 mod settle;
 mod soak;
 mod statement;
 mod status;
 mod token;
+mod tokens;
 mod verify;
 mod withdraw;
 
@@ -56,6 +60,12 @@ pub enum Command {
     Cancel(cancel::Args),
     /// Release a payment that a rollback holds, if it was neither cancelled nor paid before.
     Confirm(confirm::Args),
+    /// Approve a payment, or every waiting payment of a run, that another token has submitted.
+    Approve(approve::Args),
+    /// Pay a payment that was submitted with --hold, from its reserved funds.
+    Release(release::Args),
+    /// Export what each token has done, as CSV.
+    Audit(audit::Args),
     /// Withdraw funds to the ledger, which pays them out after the next settlement.
     Withdraw(withdraw::Args),
     /// Print the member's funds.
@@ -66,8 +76,10 @@ pub enum Command {
     Statement(statement::Args),
     /// Print whether the member can pay, and the state of its nodes. Fails if it cannot pay.
     Status(status::Args),
-    /// Manage the tokens of a node's API.
+    /// Manage the API tokens in a node's configuration file.
     Token(token::Args),
+    /// Manage the API tokens that all of the member's nodes accept, with their limits.
+    Tokens(tokens::Args),
     /// Submit a checkpoint now, through a node or from a stopped node's data directory.
     Settle(settle::Args),
     /// Submit fraud proofs, and a checkpoint that answers a stale one or a closing payer.
@@ -118,6 +130,10 @@ impl Command {
             Self::Pay(args) => pay::run(args),
             Self::Confirm(args) => confirm::run(args),
             Self::Cancel(args) => cancel::run(args),
+            Self::Approve(args) => approve::run(args),
+            Self::Release(args) => release::run(args),
+            Self::Audit(args) => audit::run(args),
+            Self::Tokens(args) => tokens::run(args),
             Self::Withdraw(args) => withdraw::run(args),
             Self::Balance(args) => balance::run(args),
             Self::Payments(args) => payments::run(args),

@@ -20,7 +20,8 @@ use kupari_payment_files::{Row, Validator, decode_file, pain_file};
 
 use self::duplicates::{DuplicateArgs, find_duplicates};
 use self::preview::Preview;
-use self::results::{ResultFile, Summary, read_unpaid_ids};
+pub use self::results::read_unpaid_ids;
+use self::results::{ResultFile, Summary};
 pub use self::submit::{Accepted, interpret_replayed};
 
 /// The number of errors or warnings that are printed in full.
@@ -47,6 +48,9 @@ pub struct RunArgs {
     /// Validate the file and print its count and total, but pay nothing.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     dry_run: bool,
+    /// Save all rows in one batch, or none of them. The file must fit into one request.
+    #[arg(long, requires = "file", conflicts_with = "payee")]
+    atomic: bool,
     /// Pay without asking for confirmation.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     yes: bool,
@@ -162,7 +166,8 @@ pub async fn execute_run(
     unsaved_profile.map(input::UnsavedProfile::save).transpose()?;
     let result_file = ResultFile::create(&result_path, path)?;
     let (outcomes, submit_result) =
-        submit::submit_rows(client, &rows, &checks, wait, args.confirm_rolled_back).await;
+        submit::submit_rows(client, &rows, &checks, wait, args.confirm_rolled_back, args.atomic)
+            .await;
     let write_result = result_file.write_rows(&rows, &outcomes);
     let summary = Summary::new(&rows, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });

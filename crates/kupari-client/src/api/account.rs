@@ -14,7 +14,7 @@ pub struct Balance {
     /// The ISO 4217 code of the network's currency.
     #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
     pub currency: Currency,
-    /// What the member can pay now: `saved_minor` - `pending_out_minor`.
+    /// What the member can pay now: `saved_minor` - `pending_out_minor` - `held_minor`.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub available_minor: u128,
@@ -22,7 +22,11 @@ pub struct Balance {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub pending_out_minor: u128,
-    /// The sum of the queued payments. No funds are reserved for them.
+    /// The funds that holds have reserved.
+    #[serde(default, with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub held_minor: u128,
+    /// The sum of the other queued payments. No funds are reserved for them.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub queued_minor: u128,

@@ -87,6 +87,9 @@ pub struct NewPayment {
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
+    /// Reserves the funds, and keeps the payment queued until it is released, cancelled or expires.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold: bool,
 }
 
 /// Rejects an empty `id`, so that an empty field means an absent one.
@@ -187,6 +190,11 @@ impl Payment {
         self.waiting_on == Some(WaitingOn::ProcessAfter)
     }
 
+    /// Returns whether the payment is queued until somebody approves or releases it.
+    pub fn is_awaiting_action(&self) -> bool {
+        matches!(self.waiting_on, Some(WaitingOn::Approval | WaitingOn::Release))
+    }
+
     /// Returns, for people, what the payment waits on or why it is refused.
     pub fn describe_cause(&self) -> Option<String> {
         self.private.describe_cause(self.waiting_on, self.refusal_reason)
@@ -217,6 +225,24 @@ pub struct PrivateFields {
     /// As submitted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub metadata: BTreeMap<String, String>,
+    /// As submitted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold: bool,
+    /// The number of payments in the atomic request that submitted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub atomic_count: Option<u32>,
+    /// The name of the token that submitted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_by: Option<String>,
+    /// The name of the token that approved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved_by: Option<String>,
+    /// The name of the token that released it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub released_by: Option<String>,
+    /// The name of the token that cancelled it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancelled_by: Option<String>,
 }
 
 impl PrivateFields {
@@ -275,7 +301,8 @@ impl PaymentStatus {
 /// `funds`: the amount exceeds the available balance. `earlier_payment`: the previous batch is not
 /// certified yet. `recovery`: the payee has not returned the ids that the member lost. `process_after`:
 /// that time has not come. `confirmation`: after a rollback, the member does not know whether the id
-/// was cancelled or paid. `quorum`: endorsements.
+/// was cancelled or paid. `quorum`: endorsements. `approval`: another token must approve it.
+/// `release`: it is a hold whose funds are reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
@@ -286,6 +313,8 @@ pub enum WaitingOn {
     ProcessAfter,
     Confirmation,
     Quorum,
+    Approval,
+    Release,
 }
 
 /// Why a payment is `refused`. `total_overflow`: the total paid to the payee would exceed

@@ -50,11 +50,14 @@ pub enum ErrorCode {
     InvalidReceipt,
     Unauthenticated,
     InsufficientScope,
+    LimitExceeded,
+    SelfApproval,
     NotFound,
     UnknownRoute,
     MethodNotAllowed,
     RequestTimeout,
     IdConflict,
+    NameConflict,
     NotCancellable,
     CheckOutdated,
     UnknownCursor,
@@ -81,11 +84,15 @@ impl ErrorCode {
             | Self::UnknownPayee
             | Self::InvalidReceipt => StatusCode::BAD_REQUEST,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
-            Self::InsufficientScope => StatusCode::FORBIDDEN,
+            Self::InsufficientScope | Self::LimitExceeded | Self::SelfApproval => {
+                StatusCode::FORBIDDEN
+            }
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::IdConflict | Self::NotCancellable | Self::CheckOutdated => StatusCode::CONFLICT,
+            Self::IdConflict | Self::NameConflict | Self::NotCancellable | Self::CheckOutdated => {
+                StatusCode::CONFLICT
+            }
             Self::UnknownCursor => StatusCode::GONE,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::QueueFull | Self::Overloaded | Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,

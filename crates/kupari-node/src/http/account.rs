@@ -10,7 +10,8 @@ use kupari_client::api::{
     self as json, Acknowledgement, Balance, ErrorCode, Member, MemberList, NewBalanceAlert,
 };
 use kupari_protocol::api::{
-    self as core, AccountRequest, BalanceAlert, Request, RequestError, Response,
+    self as core, AccountRequest, BalanceAlert, Operation, Permission, Request, RequestError,
+    Response,
 };
 
 use super::authorization::Caller;
@@ -18,7 +19,7 @@ use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::parse_object;
 use super::views::format_cursor;
-use super::{Api, ApiState, Scope};
+use super::{Api, ApiState};
 use crate::clock::to_timestamp;
 
 /// Get the member's funds
@@ -48,7 +49,7 @@ pub(super) async fn set_balance_alert(
     _: Query<NoParameters>,
     body: Body,
 ) -> Result<Json<Balance>, ApiError> {
-    caller.require_scope(Scope::Admin)?;
+    caller.require_permission(Permission::Admin)?;
     let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
     let NewBalanceAlert { low_below_minor: low_below, restored_at_minor } = parse_object(&body)?;
     let restored_at = match restored_at_minor {
@@ -63,7 +64,7 @@ pub(super) async fn set_balance_alert(
         return Err(ApiError::new(ErrorCode::InvalidField, "restored_at_minor", detail));
     }
     let alert = BalanceAlert { low_below, restored_at };
-    replace_alert(&api, Some(alert)).await
+    replace_alert(&api, &caller, Some(alert)).await
 }
 
 /// Remove the low-balance alert
@@ -78,22 +79,24 @@ pub(super) async fn remove_balance_alert(
     caller: Caller,
     _: Query<NoParameters>,
 ) -> Result<Json<Balance>, ApiError> {
-    caller.require_scope(Scope::Admin)?;
-    replace_alert(&api, None).await
+    caller.require_permission(Permission::Admin)?;
+    replace_alert(&api, &caller, None).await
 }
 
 /// Reads the alert's version first, so that an attempt that its client has abandoned cannot undo that
 /// client's later call. Such a call changes the version, or precedes the read. In that case the
 /// connection is closed already, and the server drops this future before it goes on.
-async fn replace_alert(api: &Api, alert: Option<BalanceAlert>) -> Result<Json<Balance>, ApiError> {
+async fn replace_alert(
+    api: &Api,
+    caller: &Caller,
+    alert: Option<BalanceAlert>,
+) -> Result<Json<Balance>, ApiError> {
     loop {
         let expected_version = Some(fetch_balance(api).await?.alert_version);
         // A timer fires only after the runtime has polled its sockets. The read's answer may not wait for that.
         tokio::time::sleep(Duration::from_millis(1)).await;
-        match api
-            .call(Request::Account(AccountRequest::SetBalanceAlert { alert, expected_version }))
-            .await
-        {
+        let request = AccountRequest::SetBalanceAlert { alert, expected_version };
+        match caller.execute(api, Operation::Account(request)).await {
             Err(RequestError::AlertChanged) => {}
             result => return Ok(convert_balance(api, expect_balance(result?)?)),
         }
@@ -114,6 +117,7 @@ fn convert_balance(api: &Api, balance: core::Balance) -> Json<Balance> {
         currency: api.node.membership().config.currency(),
         available_minor: balance.available,
         pending_out_minor: balance.pending_out,
+        held_minor: balance.held,
         queued_minor: balance.queued,
         saved_minor: balance.saved,
         saved_unsettled_minor: balance.saved.wrapping_sub(balance.settled).cast_signed(),
@@ -159,8 +163,8 @@ pub(super) async fn request_settlement(
     caller: Caller,
     _: Query<NoParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
-    caller.require_scope(Scope::Admin)?;
-    call_for_acknowledgement(&api, Request::Account(AccountRequest::Settle)).await
+    caller.require_permission(Permission::Admin)?;
+    call_for_acknowledgement(&api, &caller, Operation::Account(AccountRequest::Settle)).await
 }
 
 /// End the member's abstention
@@ -178,16 +182,23 @@ pub(super) async fn end_abstention(
     caller: Caller,
     _: Query<NoParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
-    caller.require_scope(Scope::Admin)?;
-    call_for_acknowledgement(&api, Request::Account(AccountRequest::EndAbstention)).await
+    caller.require_permission(Permission::Admin)?;
+    call_for_acknowledgement(&api, &caller, Operation::Account(AccountRequest::EndAbstention)).await
 }
 
-/// Executes a `request` that starts background work.
+/// Executes an `operation` that starts background work.
 pub(super) async fn call_for_acknowledgement(
     api: &Api,
-    request: Request,
+    caller: &Caller,
+    operation: Operation,
 ) -> Result<(StatusCode, Json<Acknowledgement>), ApiError> {
-    match api.call(request).await? {
+    expect_acknowledgement(caller.execute(api, operation).await?)
+}
+
+pub(super) fn expect_acknowledgement(
+    response: Response,
+) -> Result<(StatusCode, Json<Acknowledgement>), ApiError> {
+    match response {
         Response::Done => Ok((StatusCode::ACCEPTED, Json(Acknowledgement { accepted: true }))),
         _ => Err(ApiError::unexpected_response()),
     }

@@ -1,55 +1,97 @@
 //! Who is calling, and what they may do.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
+use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use kupari_client::api::ErrorCode;
+use kupari_protocol::api::{
+    AccessError, AccessRequest, Credential, Operation, Permission, RequestError, Response, Token,
+    TokenHash,
+};
 
 use super::error::ApiError;
+use super::health::STATUS_TIMEOUT;
 use super::revocation::register_caller;
 use super::slots::assign_token;
-use super::token::hash_token;
-use super::{Api, Scope, TokenRecord, TokenSettings};
+use super::token::{REPLICATED_PREFIX, hash_token};
+use super::token_cache::TokenCache;
+use super::tokens::convert_permission;
+use super::{Api, CALL_TIMEOUT, Scope, TokenRecord, TokenSettings};
+use crate::clock::read_unix_time_ms;
+use crate::handle::NodeHandle;
 
-/// The longest time for which a revoked token still works.
+/// The longest time for which a token that is removed from the configuration file still works.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+/// Every payment stores this much of the name of a configuration file's token.
+const MAX_NAME_BYTES: usize = 64;
 
-/// The accepted tokens, which follow changes to the configuration file.
-pub(super) struct TokenSet(Mutex<TokenCache>);
+/// The accepted tokens: those of the configuration file, and the member's replicated ones.
+pub(super) struct TokenSet {
+    configured: Mutex<ConfiguredTokens>,
+    pub replicated: Arc<TokenCache>,
+}
 
-struct TokenCache {
+struct ConfiguredTokens {
     records: Vec<TokenRecord>,
     source_file: Option<PathBuf>,
     checked_at: Instant,
 }
 
 impl TokenSet {
-    pub(super) fn new(records: Vec<TokenRecord>, source_file: Option<PathBuf>) -> Self {
-        let checked_at = Instant::now();
-        Self(Mutex::new(TokenCache { records, source_file, checked_at }))
+    pub(super) fn new(
+        records: Vec<TokenRecord>,
+        source_file: Option<PathBuf>,
+        node: NodeHandle,
+    ) -> Self {
+        let configured = ConfiguredTokens { records, source_file, checked_at: Instant::now() };
+        Self { configured: Mutex::new(configured), replicated: TokenCache::new(node) }
     }
 
-    fn authenticate(&self, token_hash: [u8; 32]) -> Result<Caller, ApiError> {
-        let mut cache = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if cache.checked_at.elapsed() >= RELOAD_INTERVAL {
-            cache.checked_at = Instant::now();
-            if let Err(error) = cache.reload_records() {
+    fn lock_configured(&self) -> MutexGuard<'_, ConfiguredTokens> {
+        let mut tokens = self.configured.lock().unwrap_or_else(PoisonError::into_inner);
+        if tokens.checked_at.elapsed() >= RELOAD_INTERVAL {
+            tokens.checked_at = Instant::now();
+            if let Err(error) = tokens.reload_records() {
                 tracing::error!(
                     "cannot reload api.tokens; the previous ones stay valid: {error:#}"
                 );
             }
         }
-        let record = cache.records.iter().find(|record| record.sha256 == token_hash);
-        let record = record.ok_or_else(|| reject_token("the token is unknown or revoked"))?;
-        Ok(Caller { token_hash, scope: record.scope })
+        tokens
+    }
+
+    /// Returns the hash of the configuration file's token `name`.
+    pub(super) fn find_configured_hash(&self, name: &str) -> Option<TokenHash> {
+        let tokens = self.lock_configured();
+        Some(tokens.records.iter().find(|record| record.name == name)?.sha256)
+    }
+
+    fn find_caller(&self, hash: TokenHash, is_configured: bool) -> Result<Caller, ApiError> {
+        let found = if is_configured {
+            let tokens = self.lock_configured();
+            let record = tokens.records.iter().find(|record| record.sha256 == hash);
+            record.filter(|_| !self.replicated.is_revoked(&hash)).map(
+                |TokenRecord { name, scope, .. }| {
+                    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+                    (if name.is_empty() { "unnamed" } else { name }.into(), Grant::Scope(*scope))
+                },
+            )
+        } else {
+            let token = self.replicated.find_token(&hash);
+            let token = token.filter(|token| !token.policy.is_expired(read_unix_time_ms()));
+            token.map(|token| (token.name.clone(), Grant::Token(token)))
+        };
+        let (name, grant) = found.ok_or(RequestError::from(AccessError::InvalidToken))?;
+        Ok(Caller { credential: Credential { name, hash, is_configured }, grant })
     }
 }
 
-impl TokenCache {
+impl ConfiguredTokens {
     /// Always reads the file, because a copy or a deployment tool can keep its modification time.
     fn reload_records(&mut self) -> anyhow::Result<()> {
         if let Some(path) = &self.source_file {
@@ -68,49 +110,147 @@ fn reject_token(detail: &str) -> ApiError {
     ApiError::new(ErrorCode::Unauthenticated, "Authorization", detail)
 }
 
-/// A client with a valid token, and so with at least [`Scope::Read`].
-#[derive(Clone, Copy)]
+/// A client with a valid token.
+#[derive(Clone)]
 pub(super) struct Caller {
-    token_hash: [u8; 32],
-    pub scope: Scope,
+    pub credential: Credential,
+    pub grant: Grant,
+}
+
+/// The source of a caller's permissions.
+#[derive(Clone)]
+pub(super) enum Grant {
+    Scope(Scope),
+    Token(Arc<Token>),
+}
+
+/// When a request may rely on this node's copy of the replicated tokens.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CacheUse {
+    /// The leader checks the token again.
+    IfKnown,
+    /// The request reports why there is no leader.
+    WithoutLeader,
+    Never,
 }
 
 impl Caller {
-    fn authenticate(api: &Api, token: &str) -> Result<Self, ApiError> {
-        let caller = api.tokens.authenticate(hash_token(token))?;
-        register_caller(caller);
-        assign_token(caller.token_hash)?;
-        api.request_quota.charge_units(caller.token_hash, 1)?;
+    async fn authenticate(api: &Api, token: &str, cache_use: CacheUse) -> Result<Self, ApiError> {
+        let (hash, cache) = (hash_token(token), &api.tokens.replicated);
+        let is_configured = !token.starts_with(REPLICATED_PREFIX);
+        if !is_configured {
+            match cache_use {
+                _ if cache.find_token(&hash).is_none() => cache.refresh(CALL_TIMEOUT).await?,
+                CacheUse::IfKnown => {}
+                CacheUse::WithoutLeader => _ = cache.refresh(STATUS_TIMEOUT).await,
+                CacheUse::Never => cache.refresh(CALL_TIMEOUT).await?,
+            }
+        }
+        let caller = api.tokens.find_caller(hash, is_configured)?;
+        register_caller(caller.clone());
+        assign_token(hash)?;
+        api.request_quota.charge_units(hash, 1)?;
         Ok(caller)
     }
 
     /// Authenticates a token from a URL. Proxies log URLs, so it must not be able to pay.
-    pub(super) fn from_query_token(api: &Api, token: &str) -> Result<Self, ApiError> {
-        let caller = Self::authenticate(api, token)?;
-        if caller.scope == Scope::Read {
+    pub(super) async fn from_query_token(api: &Api, token: &str) -> Result<Self, ApiError> {
+        let caller = Self::authenticate(api, token, CacheUse::Never).await?;
+        if caller.list_permissions() == [Permission::Read] {
             return Ok(caller);
         }
-        let detail = format!("access_token must have the read scope, but has {}", caller.scope);
+        let detail =
+            format!("access_token must have the read scope, but has {}", caller.describe_grant());
         Err(ApiError::new(ErrorCode::InvalidParameter, "access_token", detail))
     }
 
-    pub(super) fn require_scope(&self, required: Scope) -> Result<(), ApiError> {
-        if self.scope >= required {
+    pub(super) fn list_permissions(&self) -> Vec<Permission> {
+        match &self.grant {
+            Grant::Scope(scope) => scope.list_permissions().to_vec(),
+            Grant::Token(token) => token.policy.permissions.iter().copied().collect(),
+        }
+    }
+
+    fn describe_grant(&self) -> String {
+        match self.grant {
+            Grant::Scope(scope) => scope.to_string(),
+            Grant::Token(_) => {
+                let permissions = self.list_permissions().into_iter().map(convert_permission);
+                Vec::from_iter(permissions.map(|permission| permission.to_string())).join(", ")
+            }
+        }
+    }
+
+    pub(super) fn has_permission(&self, required: Permission) -> bool {
+        [required, Permission::Admin].iter().any(|permission| match &self.grant {
+            Grant::Scope(scope) => scope.list_permissions().contains(permission),
+            Grant::Token(token) => token.policy.permissions.contains(permission),
+        })
+    }
+
+    pub(super) fn require_permission(&self, required: Permission) -> Result<(), ApiError> {
+        self.require_any_permission(&[required])
+    }
+
+    /// The error names the first of `accepted`.
+    pub(super) fn require_any_permission(&self, accepted: &[Permission]) -> Result<(), ApiError> {
+        if accepted.iter().any(|&permission| self.has_permission(permission)) {
             return Ok(());
         }
-        let detail = format!("this requires the {required} scope; the token has {}", self.scope);
+        let required = match (&self.grant, accepted[0]) {
+            (Grant::Scope(_), Permission::Approve | Permission::Withdraw) => {
+                "admin scope".to_owned()
+            }
+            (Grant::Scope(_), permission) => format!("{} scope", convert_permission(permission)),
+            (Grant::Token(_), permission) => {
+                format!("{} permission", convert_permission(permission))
+            }
+        };
+        let detail =
+            format!("this requires the {required}; the token has {}", self.describe_grant());
         Err(ApiError::new(ErrorCode::InsufficientScope, "Authorization", detail))
     }
 
     /// Counts the rows of a bulk request toward the token's rate limit.
     pub(super) fn charge_rows(&self, api: &Api, row_count: usize) -> Result<(), ApiError> {
-        api.row_quota.charge_units(self.token_hash, row_count as u64)
+        api.row_quota.charge_units(self.credential.hash, row_count as u64)
+    }
+
+    /// Has the leader execute `operation` in the caller's name.
+    pub(super) async fn execute(
+        &self,
+        api: &Api,
+        operation: Operation,
+    ) -> Result<Response, RequestError> {
+        let result =
+            api.call(AccessRequest::Execute(self.credential.clone(), operation).into()).await;
+        if result == Err(AccessError::InvalidToken.into()) {
+            api.tokens.replicated.refresh_in_background();
+        }
+        result
     }
 
     /// Fails if the token has been revoked, or has lost scope, since the request began.
     pub(super) fn reauthenticate(&self, tokens: &TokenSet) -> Result<(), ApiError> {
-        tokens.authenticate(self.token_hash)?.require_scope(self.scope)
+        let Credential { hash, is_configured, .. } = self.credential;
+        let current = tokens.find_caller(hash, is_configured)?;
+        match self.grant {
+            Grant::Scope(scope) => {
+                scope.list_permissions().iter().try_for_each(|&it| current.require_permission(it))
+            }
+            Grant::Token(_) => {
+                tokens.replicated.refresh_in_background();
+                Ok(())
+            }
+        }
     }
+}
+
+/// Returns whether the request reads more than its caller needs to submit and follow its own payments.
+fn needs_read_permission(method: &Method, path: &str) -> bool {
+    let is_open = matches!(path, "/v1/status" | "/v1/members" | "/v1/token")
+        || path.starts_with("/v1/payments/");
+    method.is_safe() && !is_open || path.starts_with("/v1/payment-checks")
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -118,11 +258,21 @@ impl FromRequestParts<Arc<Api>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let value = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        match value.and_then(|value| value.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
-                Self::authenticate(api, token.trim_start())
-            }
-            _ => Err(reject_token("the header `Authorization: Bearer TOKEN` is required")),
+        let credentials = value.and_then(|value| value.split_once(' '));
+        let Some((_, token)) =
+            credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+        else {
+            return Err(reject_token("the header `Authorization: Bearer TOKEN` is required"));
+        };
+        let cache_use = match (&parts.method, parts.uri.path()) {
+            (&Method::POST, "/v1/payments" | "/v1/payments/bulk") => CacheUse::IfKnown,
+            (_, "/v1/status") => CacheUse::WithoutLeader,
+            _ => CacheUse::Never,
+        };
+        let caller = Self::authenticate(api, token.trim_start(), cache_use).await?;
+        if needs_read_permission(&parts.method, parts.uri.path()) {
+            caller.require_permission(Permission::Read)?;
         }
+        Ok(caller)
     }
 }

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    BulkRequest, Direction, DuplicateCriterion, DuplicateQuery, Order, PaymentCheck,
+    BulkRequest, Direction, DuplicateCriterion, DuplicateQuery, NewPayment, Order, PaymentCheck,
     PaymentCheckList, PaymentPage, Problem,
 };
 use kupari_protocol::api::{
-    CheckVersion, Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus,
-    PaymentView, QueueRequest, Request, RequestError, Response, WaitingOn, is_path_safe,
+    CheckVersion, Failure, HoldReason, ListQuery, Listing, PaymentError, PaymentRequest,
+    PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError, Response,
+    WaitingOn, is_path_safe,
 };
+use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 
@@ -144,7 +146,14 @@ pub(super) fn parse_check_version(text: &str) -> Result<CheckVersion, RequestErr
 
 fn parse_rows(api: &Api, caller: &Caller, body: &[u8]) -> Result<ParsedRows, ApiError> {
     Ok((split_rows(body)?.iter())
-        .map(|row| convert_request(api, caller, parse_object(row.get().as_bytes())?))
+        .map(|row| {
+            let payment: NewPayment = parse_object(row.get().as_bytes())?;
+            // A check needs no permission to pay, but reports that a withdrawal would be refused.
+            if payment.payee == Genesis::LEDGER_NAME {
+                caller.require_permission(Permission::Withdraw)?;
+            }
+            convert_request(api, payment)
+        })
         .collect())
 }
 
@@ -290,7 +299,8 @@ fn get_normalized_id(row: &Row<'_>) -> Option<String> {
 }
 
 fn is_held(row: &Row<'_>) -> bool {
-    matches!(row.status, PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. })
+    let PaymentStatus::Queued { waiting_on, .. } = row.status else { return false };
+    matches!(waiting_on, WaitingOn::Hold(HoldReason::Recovery | HoldReason::Confirmation))
 }
 
 /// Returns the newest payment with the id of each of `requests`.

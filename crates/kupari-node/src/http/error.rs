@@ -7,9 +7,10 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use kupari_client::api::{ErrorCode, Problem};
-use kupari_protocol::api::{PaymentError, RequestError};
+use kupari_protocol::api::{AccessError, PaymentError, RequestError};
 use serde::Serialize;
 
+use super::atomic::reject_request;
 use super::request_log::get_request_id;
 
 /// Error texts quote the client's input, so they are truncated to bound a bulk response.
@@ -69,6 +70,18 @@ impl From<RequestError> for ApiError {
             RequestError::NotFound => Self(Problem::new(ErrorCode::NotFound, error)),
             RequestError::UnknownCursor => Self::new(ErrorCode::UnknownCursor, "after", error),
             RequestError::InvalidReceipt(_) => Self::new(ErrorCode::InvalidReceipt, "proof", error),
+            RequestError::AtomicRow(index, error) => reject_request(index as usize, error.into()),
+            RequestError::Access(error) => {
+                let (code, field) = match error {
+                    AccessError::InvalidToken => (ErrorCode::Unauthenticated, "Authorization"),
+                    AccessError::NameInUse(_) => (ErrorCode::NameConflict, "name"),
+                    AccessError::TooManyTokens => (ErrorCode::LimitExceeded, "name"),
+                    AccessError::OwnPayment(_) => (ErrorCode::SelfApproval, "Authorization"),
+                    AccessError::UnknownPayment(_) => (ErrorCode::NotFound, "id"),
+                    AccessError::BeyondLimits(..) => (ErrorCode::LimitExceeded, "Authorization"),
+                };
+                Self::new(code, field, error)
+            }
         }
     }
 }
@@ -82,6 +95,11 @@ impl From<PaymentError> for ApiError {
             PaymentError::InvalidMetadata => (ErrorCode::InvalidField, "metadata"),
             PaymentError::InvalidPayee => (ErrorCode::InvalidField, "payee"),
             PaymentError::InvalidAmount => (ErrorCode::InvalidField, "amount_minor"),
+            PaymentError::PayeeNotAllowed => (ErrorCode::LimitExceeded, "payee"),
+            PaymentError::PaymentLimit { .. } | PaymentError::DailyLimit { .. } => {
+                (ErrorCode::LimitExceeded, "amount_minor")
+            }
+            PaymentError::GroupTooLarge => (ErrorCode::RequestTooLarge, "id"),
             PaymentError::IdConflict { id, field } => {
                 let Self(problem) = Self::new(ErrorCode::IdConflict, field, &error);
                 return Self(Problem { payment_id: Some(id.as_str().into()), ..problem });

@@ -169,7 +169,7 @@ async fn open_stream(
 ) -> Result<impl Stream<Item = sse::Event>, ApiError> {
     let caller = match &parameters.access_token {
         Some(token) if !headers.contains_key(AUTHORIZATION) => {
-            Caller::from_query_token(&api, token)?
+            Caller::from_query_token(&api, token).await?
         }
         _ => header_caller?,
     };

@@ -11,8 +11,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use super::{
-    account, account_events, checks, daily_statements, events, health, metrics, payments,
-    readiness, receipts, search, statements, token_info,
+    account, account_events, approvals, audit, checks, daily_statements, events, health, metrics,
+    payments, readiness, receipts, search, statements, token_info, tokens,
 };
 
 #[derive(OpenApi)]
@@ -28,6 +28,13 @@ use super::{
         payments::get_payment_named_bulk,
         payments::cancel_payment,
         payments::confirm_payment,
+        approvals::approve_payment,
+        approvals::approve_payments,
+        approvals::release_payment,
+        tokens::create_token,
+        tokens::list_tokens,
+        tokens::revoke_token,
+        audit::list_audit_entries,
         payments::reconcile_payee,
         account::end_abstention,
         checks::check_payments,

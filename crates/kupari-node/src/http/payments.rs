@@ -12,8 +12,8 @@ use kupari_client::api::{
     Payment, PaymentStatus, Problem, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
-    FundsPolicy, PaymentOptions, PaymentRequest, Priority, QueueRequest, Request, RequestError,
-    Response,
+    FundsPolicy, Operation, PaymentOptions, PaymentRequest, Permission, Priority, QueueRequest,
+    Request, RequestError, Response,
 };
 use kupari_types::text::is_equivalent;
 use kupari_types::{AccountId, Genesis, Membership, Remittance};
@@ -21,6 +21,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::account::call_for_acknowledgement;
+use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
 use super::checks::parse_check_version;
 use super::error::ApiError;
@@ -30,11 +31,14 @@ use super::extract::{
 use super::idempotency_key::apply_idempotency_key;
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
-use super::{Api, ApiState, Scope};
+use super::{Api, ApiState};
 use crate::clock::to_unix_ms;
 
 /// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
+/// Each allows a payment to some payee.
+const SUBMIT_PERMISSIONS: [Permission; 2] = [Permission::Pay, Permission::Withdraw];
+const WITHDRAWAL_CANCEL_PERMISSIONS: [Permission; 2] = [Permission::Withdraw, Permission::Approve];
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +48,9 @@ pub(super) struct SubmitParameters {
     #[serde(default)]
     #[param(inline)]
     wait: WaitMs,
+    /// If true, every row is saved in one batch, or none is. An invalid row then fails the whole request.
+    #[serde(default)]
+    atomic: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -64,7 +71,7 @@ pub(super) struct SingleSubmitParameters {
 ///
 /// Responds once the payment is durable on the member's nodes. A repeat with the same `id` returns
 /// the same payment, so after a timeout or a retryable error, send it again to any node. Requires
-/// the `pay` scope, or `admin` for the payee `ledger`.
+/// the `pay` permission, or `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments", tag = "payments",
     params(
@@ -87,11 +94,12 @@ pub(super) async fn submit_payment(
     headers: HeaderMap,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
-    caller.require_scope(Scope::Pay)?;
+    caller.require_any_permission(&SUBMIT_PERMISSIONS)?;
     let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
-    let mut payment = parse_object(&body)?;
+    let mut payment: NewPayment = parse_object(&body)?;
+    authorize_payee(&caller, &payment.payee)?;
     let quoted_key = apply_idempotency_key(&api, &mut payment, &headers).await?;
-    let (payment, WaitMs(wait_ms)) = (convert_request(&api, &caller, payment)?, parameters.wait);
+    let (payment, WaitMs(wait_ms)) = (convert_request(&api, payment)?, parameters.wait);
     let request = match (quoted_key, parameters.check_version) {
         (Some(_), Some(_)) => {
             let detail = "check_version needs the id in the body or in a bare Idempotency-Key";
@@ -99,20 +107,14 @@ pub(super) async fn submit_payment(
         }
         (None, Some(text)) => {
             let check_version = parse_check_version(&text)?;
-            Request::Queue(QueueRequest::SubmitChecked {
-                payment: payment.into(),
-                check_version,
-                wait_ms,
-            })
+            QueueRequest::SubmitChecked { payment: payment.into(), check_version, wait_ms }
         }
-        (Some(quoted_key), None) => Request::Queue(QueueRequest::SubmitWithQuotedKey {
-            payment: payment.into(),
-            quoted_key,
-            wait_ms,
-        }),
-        (None, None) => Request::Queue(QueueRequest::Submit { payments: vec![payment], wait_ms }),
+        (Some(quoted_key), None) => {
+            QueueRequest::SubmitWithQuotedKey { payment: payment.into(), quoted_key, wait_ms }
+        }
+        (None, None) => QueueRequest::Submit { payments: vec![payment], wait_ms },
     };
-    let result = call_for_submissions(&api, request).await?.next();
+    let result = call_for_submissions(&api, &caller, request).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;
     let status = match payment.status {
         status if status.is_saved() => StatusCode::CREATED,
@@ -126,8 +128,8 @@ pub(super) async fn submit_payment(
 
 /// Submit many payments
 ///
-/// Each row is handled like a single submission, in order, and has its own result. The body may
-/// also be the bare array. Requires the `pay` scope.
+/// Each row is handled like a single submission, in order, and has its own result, unless `atomic` is set. The body may
+/// also be the bare array. Requires the `pay` permission.
 #[utoipa::path(
     post, path = "/v1/payments/bulk", tag = "payments", params(SubmitParameters),
     request_body = BulkRequest,
@@ -139,22 +141,28 @@ pub(super) async fn submit_bulk(
     Query(parameters): Query<SubmitParameters>,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
-    caller.require_scope(Scope::Pay)?;
+    caller.require_any_permission(&SUBMIT_PERMISSIONS)?;
     let (body, body_reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.write_budget).await?;
     let rows = split_rows(&body)?;
     caller.charge_rows(&api, rows.len())?;
     let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES + body.len())?;
     let mut requests = Vec::with_capacity(rows.len());
     let parse_row = |row: &serde_json::value::RawValue| {
-        let payment = parse_object(row.get().as_bytes())?;
-        convert_request(&api, &caller, payment).map(|request| requests.push(request))
+        let payment: NewPayment = parse_object(row.get().as_bytes())?;
+        authorize_payee(&caller, &payment.payee)?;
+        convert_request(&api, payment).map(|request| requests.push(request))
     };
-    let parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
+    let mut parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
     drop((body, body_reservation));
+    if parameters.atomic {
+        if let Some(index) = parse_results.iter().position(Result::is_err) {
+            parse_results.swap_remove(index).map_err(|error| reject_request(index, error))?;
+        }
+        form_group(&mut requests, api.node.membership().config.ledger_payee())?;
+    }
 
-    let request =
-        Request::Queue(QueueRequest::Submit { payments: requests, wait_ms: parameters.wait.0 });
-    let mut submissions = call_for_submissions(&api, request).await?;
+    let request = QueueRequest::Submit { payments: requests, wait_ms: parameters.wait.0 };
+    let mut submissions = call_for_submissions(&api, &caller, request).await?;
     let results = parse_results.into_iter().map(|parse_result| {
         match parse_result
             .and_then(|()| submissions.next().ok_or_else(ApiError::unexpected_response)?)
@@ -166,11 +174,7 @@ pub(super) async fn submit_bulk(
     Ok(reservation.into_json_response(&BulkResponse { data: results.collect() }))
 }
 
-pub(super) fn convert_request(
-    api: &Api,
-    caller: &Caller,
-    payment: NewPayment,
-) -> Result<PaymentRequest, ApiError> {
+pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentRequest, ApiError> {
     if payment.id.is_empty() {
         return Err(ApiError::new(ErrorCode::MissingField, "id", "id is required"));
     } else if matches!(payment.id.as_str(), "." | "..") {
@@ -183,7 +187,7 @@ pub(super) fn convert_request(
         let detail = format!("currency is {currency}, but the network's currency is {expected}");
         return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
     }
-    let payee = find_payee(membership, caller, &payment.payee)?;
+    let payee = find_payee(membership, &payment.payee)?;
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
@@ -199,12 +203,15 @@ pub(super) fn convert_request(
         metadata: payment.metadata,
     };
     let texts = [payment.reference, payment.memo, payment.invoice, payment.shipment, payment.leg];
-    let request = PaymentRequest {
+    let mut request = PaymentRequest {
         remittance: Remittance::from_texts(payment.id, texts),
         payee,
         amount: payment.amount_minor,
         options: options.into(),
     };
+    if payment.hold {
+        request.options.controls_mut().is_hold = true;
+    }
     request.validate(membership, api.node.member())?;
     Ok(request)
 }
@@ -212,10 +219,11 @@ pub(super) fn convert_request(
 /// Returns one result for each payment of `request`, in order.
 async fn call_for_submissions(
     api: &Api,
-    request: Request,
+    caller: &Caller,
+    request: QueueRequest,
 ) -> Result<impl Iterator<Item = Result<Submission, ApiError>>, ApiError> {
     let start = Instant::now();
-    let Response::Submitted(results) = api.call(request).await? else {
+    let Response::Submitted(results) = caller.execute(api, Operation::Queue(request)).await? else {
         return Err(ApiError::unexpected_response());
     };
     api.metrics.record_submission(results.iter().flatten().count(), start.elapsed());
@@ -238,7 +246,7 @@ pub(super) async fn get_payment(
     _: Query<NoParameters>,
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
-    call_for_payment(&api, Request::Queue(QueueRequest::GetPayment { id })).await.map(Json)
+    fetch_payment(&api, id).await.map(Json)
 }
 
 /// Get the payment whose id is `bulk`
@@ -262,8 +270,8 @@ pub(super) async fn get_payment_named_bulk(
 /// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
 /// `id_conflict` replaces `not_found` if the id of a payment that may be paid differs only in outer
 /// slashes or quotes, or has a space for each unescaped `+`. That payment is not cancelled.
-/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope, or
-/// `admin` for the payee `ledger`.
+/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` permission, or
+/// `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
@@ -276,15 +284,12 @@ pub(super) async fn cancel_payment(
     Path(id): Path<String>,
     uri: Uri,
 ) -> Result<Json<Payment>, ApiError> {
-    caller.require_scope(Scope::Pay)?;
-    // The leader applies the permission, because the id may become a withdrawal's at any moment.
-    let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
-    let request = Request::Queue(QueueRequest::Cancel { id: id.clone(), may_cancel_withdrawal });
-    let mut result = call_for_payment(&api, request).await;
+    caller.require_any_permission(&[Permission::Pay, Permission::Approve, Permission::Withdraw])?;
+    let mut result = request_cancellation(&api, &caller, id.clone()).await;
     if is_not_found(&result)
         && let Some(form_id) = decode_form_id(&uri)
     {
-        result = cancel_unused_alias(&api, form_id, may_cancel_withdrawal).await;
+        result = cancel_unused_alias(&api, &caller, form_id).await;
     }
     let payment = result?;
     if !is_equivalent(&payment.id, &id) {
@@ -296,7 +301,9 @@ pub(super) async fn cancel_payment(
         let ApiError(problem) = ApiError::new(ErrorCode::IdConflict, "id", detail);
         return Err(ApiError(Problem { payment_id: Some(payment.id.into()), ..problem }));
     }
-    authorize_payee(&caller, &payment.payee)?;
+    if payment.payee == Genesis::LEDGER_NAME {
+        caller.require_any_permission(&WITHDRAWAL_CANCEL_PERMISSIONS)?;
+    }
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),
         // A permanent error would tell the client that the payment has left the queue.
@@ -328,24 +335,23 @@ fn decode_form_id(uri: &Uri) -> Option<String> {
 }
 
 /// Returns the payment `id` if it may be paid. Otherwise cancels `id`, and fails with `not_found`.
-async fn cancel_unused_alias(
-    api: &Api,
-    id: String,
-    may_cancel_withdrawal: bool,
-) -> Result<Payment, ApiError> {
-    let mut result =
-        call_for_payment(api, Request::Queue(QueueRequest::GetPayment { id: id.clone() })).await;
+async fn cancel_unused_alias(api: &Api, caller: &Caller, id: String) -> Result<Payment, ApiError> {
+    let mut result = fetch_payment(api, id.clone()).await;
     if is_not_found(&result) {
-        result = call_for_payment(
-            api,
-            Request::Queue(QueueRequest::Cancel { id, may_cancel_withdrawal }),
-        )
-        .await;
+        result = request_cancellation(api, caller, id).await;
     }
     let payment = result?;
     let may_be_paid = !payment.status.is_failed()
         || payment.refusal_reason == Some(json::RefusalReason::PossibleDuplicate);
     if may_be_paid { Ok(payment) } else { Err(create_not_found_error()) }
+}
+
+async fn request_cancellation(api: &Api, caller: &Caller, id: String) -> Result<Payment, ApiError> {
+    // The leader applies the permission, because the id may become a withdrawal's at any moment.
+    let may_cancel_withdrawal =
+        caller.require_any_permission(&WITHDRAWAL_CANCEL_PERMISSIONS).is_ok();
+    let request = QueueRequest::Cancel { id, may_cancel_withdrawal };
+    expect_payment(api, caller.execute(api, Operation::Queue(request)).await)
 }
 
 fn create_not_found_error() -> ApiError {
@@ -359,8 +365,8 @@ fn is_not_found(result: &Result<Payment, ApiError>) -> bool {
 /// Confirm a held payment
 ///
 /// States that the payment was neither cancelled nor paid before a rollback, and so releases it if it
-/// has `waiting_on: confirmation`. Returns the payment in any status. Requires the `pay` scope, or
-/// `admin` for the payee `ledger`.
+/// has `waiting_on: confirmation`. Returns the payment in any status. Requires the `pay` permission, or
+/// `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/confirm", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
@@ -372,14 +378,28 @@ pub(super) async fn confirm_payment(
     _: Query<NoParameters>,
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
-    caller.require_scope(Scope::Pay)?;
-    let payment = call_for_payment(&api, Request::Queue(QueueRequest::GetPayment { id })).await?;
-    authorize_payee(&caller, &payment.payee)?;
-    call_for_payment(&api, Request::Queue(QueueRequest::Confirm { id: payment.id })).await.map(Json)
+    let id = fetch_changeable_payment(&api, &caller, id).await?.id;
+    let result = caller.execute(&api, Operation::Queue(QueueRequest::Confirm { id })).await;
+    expect_payment(&api, result).map(Json)
 }
 
-async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiError> {
-    match api.call(request).await {
+pub(super) async fn fetch_payment(api: &Api, id: String) -> Result<Payment, ApiError> {
+    expect_payment(api, api.call(Request::Queue(QueueRequest::GetPayment { id })).await)
+}
+
+/// Returns the payment `id` if `caller` has the permission to submit it.
+pub(super) async fn fetch_changeable_payment(
+    api: &Api,
+    caller: &Caller,
+    id: String,
+) -> Result<Payment, ApiError> {
+    caller.require_any_permission(&SUBMIT_PERMISSIONS)?;
+    let payment = fetch_payment(api, id).await?;
+    authorize_payee(caller, &payment.payee).map(|()| payment)
+}
+
+fn expect_payment(api: &Api, result: Result<Response, RequestError>) -> Result<Payment, ApiError> {
+    match result {
         Ok(Response::Payment(view)) => Ok(convert_payment(&api.node, view)),
         Ok(_) => Err(ApiError::unexpected_response()),
         Err(RequestError::NotFound) => Err(create_not_found_error()),
@@ -390,7 +410,7 @@ async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiErr
 /// Reconcile the unrecovered payments to a payee
 ///
 /// While `member_status.unrecovered` lists a payee, every payment needs a confirmation. Call this once
-/// no client will repeat an id from that range, which could then be paid again. Requires the `admin` scope.
+/// no client will repeat an id from that range, which could then be paid again. Requires the `admin` permission.
 #[utoipa::path(
     post, path = "/v1/unrecovered/{payee}/reconcile", tag = "payments",
     params(("payee" = String, Path, description = "A member's name, or `ledger` for withdrawals. The member's own name clears `failed_ids_lost`.")),
@@ -402,18 +422,21 @@ pub(super) async fn reconcile_payee(
     _: Query<NoParameters>,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, ApiError> {
-    caller.require_scope(Scope::Admin)?;
-    let payee = find_payee(api.node.membership(), &caller, &name)?;
-    call_for_acknowledgement(&api, Request::Queue(QueueRequest::Reconcile { payee })).await
+    caller.require_permission(Permission::Admin)?;
+    let payee = find_payee(api.node.membership(), &name)?;
+    call_for_acknowledgement(&api, &caller, Operation::Queue(QueueRequest::Reconcile { payee }))
+        .await
 }
 
-/// Only the `admin` scope may create or change a withdrawal.
 fn authorize_payee(caller: &Caller, name: &str) -> Result<(), ApiError> {
-    if name == Genesis::LEDGER_NAME { caller.require_scope(Scope::Admin) } else { Ok(()) }
+    caller.require_permission(if name == Genesis::LEDGER_NAME {
+        Permission::Withdraw
+    } else {
+        Permission::Pay
+    })
 }
 
-fn find_payee(membership: &Membership, caller: &Caller, name: &str) -> Result<AccountId, ApiError> {
-    authorize_payee(caller, name)?;
+pub(super) fn find_payee(membership: &Membership, name: &str) -> Result<AccountId, ApiError> {
     if name == Genesis::LEDGER_NAME {
         return Ok(membership.config.ledger_payee());
     }

@@ -3,15 +3,15 @@
 use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument};
-use kupari_protocol::api::{FeedRequest, Request, RequestError, Response};
+use kupari_protocol::api::{FeedRequest, Permission, Request, RequestError, Response};
 use kupari_types::MAX_RECEIPT_BYTES;
 
-use super::account::call_for_acknowledgement;
+use super::ApiState;
+use super::account::expect_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{NoParameters, Path, Query, read_body};
 use super::json::parse_object;
-use super::{ApiState, Scope};
 use crate::handle::create_stopping_error;
 
 /// The largest receipt in Base64, with room for the other fields and for escaped characters.
@@ -80,12 +80,11 @@ pub(super) async fn import_receipt(
     _: Query<NoParameters>,
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
-    caller.require_scope(Scope::Pay)?;
+    caller.require_permission(Permission::Pay)?;
     let (body, _reservation) = read_body(body, MAX_DOCUMENT_BYTES, &api.write_budget).await?;
     let (document, membership) = (parse_object::<ReceiptDocument>(&body)?, api.node.membership());
     let receipt = (document.check_json(&body))
         .and_then(move |()| document.decode_proof(membership))
         .map_err(|error| ApiError::new(ErrorCode::InvalidReceipt, error.get_field(), error))?;
-    call_for_acknowledgement(&api, Request::Feed(FeedRequest::ImportReceipt(Box::new(receipt))))
-        .await
+    expect_acknowledgement(api.call(FeedRequest::ImportReceipt(Box::new(receipt)).into()).await?)
 }

@@ -1,6 +1,6 @@
 //! Ends the open requests of a token that has been revoked, or whose scope has been lowered.
 
-use std::cell::Cell;
+use std::cell::OnceCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -24,12 +24,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 tokio::task_local! {
     /// The caller of the request that is being handled, once it has authenticated.
-    static CALLER: Cell<Option<Caller>>;
+    static CALLER: OnceCell<Caller>;
 }
 
 /// Makes the rest of the current request depend on the token of `caller`.
 pub(super) fn register_caller(caller: Caller) {
-    CALLER.with(|cell| cell.set(Some(caller)));
+    CALLER.with(|cell| _ = cell.set(caller));
 }
 
 /// Runs `future` until `check_token` fails, which is called before each poll of `future`, and at
@@ -58,11 +58,17 @@ pub(super) async fn enforce_revocation(
     next: Next,
 ) -> Response {
     let is_read = request.method().is_safe();
-    let handler = async { (next.run(request).await, CALLER.with(Cell::get)) };
+    let handler = async { (next.run(request).await, CALLER.with(|cell| cell.get().cloned())) };
     let guarded_handler = run_until_revoked(handler, || {
-        CALLER.with(Cell::get).map_or(Ok(()), |caller| caller.reauthenticate(&api.tokens))
+        // The leader decides whether a replicated token may change anything, and its refusal is definite.
+        CALLER.with(|cell| match cell.get() {
+            Some(caller) if is_read || caller.credential.is_configured => {
+                caller.reauthenticate(&api.tokens)
+            }
+            _ => Ok(()),
+        })
     });
-    match CALLER.scope(Cell::new(None), guarded_handler).await {
+    match CALLER.scope(OnceCell::new(), guarded_handler).await {
         Ok((response, Some(caller))) if is_download(&response) => response.map(|body| {
             Body::from_stream(body.into_data_stream().map(move |chunk| {
                 caller.reauthenticate(&api.tokens).map_err(|ApiError(problem)| problem.detail)?;

@@ -1,12 +1,15 @@
 //! Bearer tokens, which the node stores only as hashes.
 
+use kupari_protocol::api::Permission;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 /// Lets secret scanners recognize a leaked token.
 const TOKEN_PREFIX: &str = "kupari_";
+/// Starts a token that the member's replicated state has. Any other is refused without a call to the leader.
+pub(super) const REPLICATED_PREFIX: &str = "kupari_m_";
 
-/// What a token may do. Each scope includes those before it.
+/// What a token of a configuration file may do. Each scope includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
@@ -16,6 +19,16 @@ pub enum Scope {
     Pay,
     /// Also withdraw and settle.
     Admin,
+}
+
+impl Scope {
+    pub(super) fn list_permissions(self) -> &'static [Permission] {
+        match self {
+            Self::Read => &[Permission::Read],
+            Self::Pay => &[Permission::Read, Permission::Pay],
+            Self::Admin => &[Permission::Admin],
+        }
+    }
 }
 
 serde_plain::derive_display_from_serialize!(Scope);
@@ -59,9 +72,13 @@ pub struct TokenRecord {
 
 /// Returns a new secret token, and its record for the configuration of each of the member's nodes.
 pub fn create_token(name: &str, scope: Scope) -> (String, TokenRecord) {
-    let token = format!("{TOKEN_PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
+    let token = create_secret(TOKEN_PREFIX);
     let record = TokenRecord { name: name.to_owned(), scope, sha256: hash_token(&token) };
     (token, record)
+}
+
+pub(super) fn create_secret(prefix: &str) -> String {
+    format!("{prefix}{}", hex::encode(rand::random::<[u8; 32]>()))
 }
 
 /// A token has 256 random bits, so a fast unsalted hash suffices, and the time that a comparison

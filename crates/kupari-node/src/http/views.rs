@@ -2,9 +2,9 @@
 
 use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, WithTotal};
 use kupari_protocol::api::{
-    AccountChange, AccountChangeKind, BalanceCrossing, Cursor, Event, EventBody, Failure,
-    FeedCorrection, FeedSum, HoldReason, MissingRange, PaymentStatus, PaymentView, Priority,
-    WaitingOn,
+    AccountChange, AccountChangeKind, ActionKind, BalanceCrossing, Cursor, Event, EventBody,
+    Failure, FeedCorrection, FeedSum, HoldReason, MissingRange, PaymentStatus, PaymentView,
+    Priority, WaitingOn,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{AccountId, Remittance};
@@ -38,6 +38,8 @@ fn convert_failure(failure: Failure) -> (json::PaymentStatus, Option<RefusalReas
 }
 
 pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Payment {
+    let (created_by, controls) = (&view.options.created_by, view.options.controls());
+    let find_actor = |kind| controls?.find_actor(kind).map(|name| name.to_string());
     let private = json::PrivateFields {
         priority: match view.options.priority {
             Priority::High => json::Priority::High,
@@ -48,6 +50,12 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         expires_at: None,
         shortfall_minor: 0,
         metadata: view.options.metadata.clone(),
+        hold: controls.is_some_and(|controls| controls.is_hold),
+        atomic_count: view.options.get_group().map(|group| group.payment_count),
+        created_by: (!created_by.is_empty()).then(|| created_by.to_string()),
+        approved_by: controls.filter(|it| !it.needs_approval).and(find_actor(ActionKind::Approve)),
+        released_by: find_actor(ActionKind::Release),
+        cancelled_by: find_actor(ActionKind::Cancel),
     };
     let mut payment = json::Payment {
         details: RemittanceDetails::new(Some(&view.remittance)),
@@ -74,6 +82,8 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
                 WaitingOn::Funds => json::WaitingOn::Funds,
                 WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
                 WaitingOn::Hold(HoldReason::Recovery) => json::WaitingOn::Recovery,
+                WaitingOn::Hold(HoldReason::Approval) => json::WaitingOn::Approval,
+                WaitingOn::Hold(HoldReason::Release) => json::WaitingOn::Release,
                 WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
                 WaitingOn::Hold(HoldReason::Confirmation) => json::WaitingOn::Confirmation,
             });

@@ -27,6 +27,8 @@ pub struct Row<'a> {
     pub status: PaymentStatus,
     /// When the member recorded the status.
     pub time_ms: u64,
+    /// When the member accepted an outgoing payment, or else `time_ms`.
+    pub accepted_at_ms: u64,
 }
 
 impl Row<'_> {
@@ -82,6 +84,7 @@ impl From<PaymentView> for Row<'static> {
             options: Some(view.options),
             status: view.status,
             time_ms: view.accepted_at_ms,
+            accepted_at_ms: view.accepted_at_ms,
         }
     }
 }
@@ -116,6 +119,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
         options: Some(payment.request.options.clone()),
         status,
         time_ms,
+        accepted_at_ms: payment.accepted_at_ms,
     };
     let convert_receipt = |receipt: &'a Receipt, direction, counterparty| {
         receipt.iter_transfers().map(move |transfer| {
@@ -127,6 +131,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
                 options: None,
                 status: PaymentStatus::Saved { sequence: transfer.sequence },
                 time_ms,
+                accepted_at_ms: time_ms,
             };
             (Some(&receipt.certified.header), row)
         })

@@ -17,6 +17,7 @@ pub enum Topic {
     AccountChange,
     Statement,
     BalanceAlert,
+    Audit,
 }
 
 impl Topic {
@@ -33,6 +34,7 @@ impl Topic {
             | HistoryBody::RevisedStatement(..)
             | HistoryBody::StatementsDiscarded(_) => Self::Statement,
             HistoryBody::Balance(_) => Self::BalanceAlert,
+            HistoryBody::Audit(_) => Self::Audit,
             _ => return None,
         })
     }

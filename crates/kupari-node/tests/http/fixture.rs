@@ -7,7 +7,8 @@ use kupari_client::{NodeClient, TrustRoots, create_http_client};
 use kupari_node::handle::{Call, HandleBackend, NodeHandle};
 use kupari_node::http::{ApiConfig, Environment, Scope, create_token, serve_listener};
 use kupari_protocol::api::{
-    PaymentStatus, PaymentView, QueueRequest, Request, Response, Submission,
+    AccessRequest, Operation, PaymentStatus, PaymentView, QueueRequest, Request, Response,
+    Submission,
 };
 use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
@@ -72,7 +73,11 @@ impl Server {
     /// Answers the next call, which must submit one payment, with the status `saved`.
     pub async fn save_next_payment(&mut self) {
         let Call { request, responder } = self.receive_call().await;
-        let Request::Queue(QueueRequest::Submit { mut payments, .. }) = request else {
+        let Request::Access(AccessRequest::Execute(
+            _,
+            Operation::Queue(QueueRequest::Submit { mut payments, .. }),
+        )) = request
+        else {
             panic!("{request:?}")
         };
         let request = payments.remove(0);

@@ -8,11 +8,13 @@ use super::{BalanceAlert, Cursor};
 /// The member's funds, in minor units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Balance {
-    /// `saved - pending_out`.
+    /// `saved - pending_out - held`.
     pub available: u128,
+    /// The funds that holds have reserved.
+    pub held: u128,
     /// The sum of the pending payments.
     pub pending_out: u128,
-    /// The sum of the queued payments.
+    /// The sum of the queued payments, less `held`.
     pub queued: u128,
     /// Deposits plus saved inflow, minus saved outflow and releases.
     pub saved: u128,

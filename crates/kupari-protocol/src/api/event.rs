@@ -47,6 +47,7 @@ impl Event {
         /// Field names, numbers, times, the cursor and the members' names.
         const FIXED_BYTES: usize = 808;
         const STATEMENT_FIGURE_BYTES: usize = 768;
+        const NAME_FIELD_BYTES: usize = 18;
         const METADATA_ENTRY_BYTES: usize = 64;
         let count_json_bytes = |text: &str| {
             let count_escaped_bytes = |byte| match byte {
@@ -68,7 +69,11 @@ impl Event {
                 let entry_sizes = view.options.metadata.iter().map(|(key, value)| {
                     METADATA_ENTRY_BYTES + count_json_bytes(key) + count_json_bytes(value)
                 });
-                count_remittance_bytes(&view.remittance) + entry_sizes.sum::<usize>()
+                let actions = view.options.controls().into_iter().flat_map(|it| &it.actions);
+                let names = actions.map(|action| &action.actor).chain([&view.options.created_by]);
+                let name_sizes = names.map(|name| NAME_FIELD_BYTES + count_json_bytes(name));
+                count_remittance_bytes(&view.remittance)
+                    + entry_sizes.chain(name_sizes).sum::<usize>()
             }
             EventBody::Statement(_) | EventBody::RevisedStatement(..) => STATEMENT_FIGURE_BYTES,
             _ => 0,

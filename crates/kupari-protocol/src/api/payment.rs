@@ -2,11 +2,14 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::text::{is_equivalent, normalize_text};
 use kupari_types::{AccountId, MAX_ID_BYTES, Membership, REMITTANCE_TEXTS, Remittance};
+
+use super::{AtomicGroup, PaymentControls, TokenName};
 
 const MAX_METADATA_ENTRIES: usize = 16;
 const MAX_METADATA_BYTES: usize = 1_024;
@@ -40,9 +43,72 @@ pub struct PaymentOptions {
     pub metadata: BTreeMap<String, String>,
 }
 
-/// [`PaymentOptions`] that take one encoded byte and no allocation if they are the defaults.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SparseOptions(Option<Box<PaymentOptions>>);
+/// What a payment has besides its payee, amount and texts. It takes one encoded byte and no allocation
+/// if all of that has its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SparseOptions {
+    options: Option<Box<PaymentOptions>>,
+    /// The token that submitted the payment. It is empty if that is unknown.
+    pub created_by: TokenName,
+    controls: Option<Box<PaymentControls>>,
+}
+
+/// The bits of the first encoded byte. Data version 7 has only the first, as the tag of an `Option`.
+const HAS_OPTIONS: u8 = 1;
+const HAS_CREATOR: u8 = 2;
+const HAS_CONTROLS: u8 = 4;
+
+impl BorshSerialize for SparseOptions {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let created_by = Some(&self.created_by).filter(|name| !name.is_empty());
+        let flags = self.options.as_ref().map_or(0, |_| HAS_OPTIONS)
+            | created_by.map_or(0, |_| HAS_CREATOR)
+            | self.controls.as_ref().map_or(0, |_| HAS_CONTROLS);
+        flags.serialize(writer)?;
+        self.options.iter().try_for_each(|options| options.serialize(writer))?;
+        created_by.iter().try_for_each(|name| name.serialize(writer))?;
+        self.controls.iter().try_for_each(|controls| controls.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for SparseOptions {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        let options =
+            (flags & HAS_OPTIONS != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        let created_by: Option<TokenName> =
+            (flags & HAS_CREATOR != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        let controls =
+            (flags & HAS_CONTROLS != 0).then(|| <_>::deserialize_reader(reader)).transpose()?;
+        if flags > HAS_OPTIONS | HAS_CREATOR | HAS_CONTROLS || created_by.as_deref() == Some("") {
+            let message = format!("invalid flags {flags} of a payment's options");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self { options, created_by: created_by.unwrap_or_default(), controls })
+    }
+}
+
+impl SparseOptions {
+    /// Returns the controls, unless the payment has none.
+    pub fn controls(&self) -> Option<&PaymentControls> {
+        self.controls.as_deref()
+    }
+
+    /// Returns the controls, which it creates if the payment has none.
+    pub fn controls_mut(&mut self) -> &mut PaymentControls {
+        self.controls.get_or_insert_default()
+    }
+
+    /// Returns the payment's place in its atomic group, if it has one.
+    pub fn get_group(&self) -> Option<AtomicGroup> {
+        self.controls()?.group
+    }
+
+    /// Returns whether the payment has controls that satisfy `predicate`.
+    pub fn test_controls(&self, predicate: impl FnOnce(&PaymentControls) -> bool) -> bool {
+        self.controls().is_some_and(predicate)
+    }
+}
 
 static DEFAULT_OPTIONS: PaymentOptions = PaymentOptions {
     on_insufficient_funds: FundsPolicy::Queue,
@@ -54,7 +120,7 @@ static DEFAULT_OPTIONS: PaymentOptions = PaymentOptions {
 
 impl From<PaymentOptions> for SparseOptions {
     fn from(options: PaymentOptions) -> Self {
-        Self((options != DEFAULT_OPTIONS).then(|| Box::new(options)))
+        Self { options: (options != DEFAULT_OPTIONS).then(|| Box::new(options)), ..Self::default() }
     }
 }
 
@@ -62,7 +128,7 @@ impl Deref for SparseOptions {
     type Target = PaymentOptions;
 
     fn deref(&self) -> &PaymentOptions {
-        self.0.as_deref().unwrap_or(&DEFAULT_OPTIONS)
+        self.options.as_deref().unwrap_or(&DEFAULT_OPTIONS)
     }
 }
 
@@ -115,6 +181,14 @@ pub enum PaymentError {
     /// Retryable.
     #[error("the payment queue is full")]
     QueueFull,
+    #[error("payee is not among the token's payees")]
+    PayeeNotAllowed,
+    #[error("amount_minor exceeds the token's max_payment_minor, which is {limit}")]
+    PaymentLimit { limit: u64 },
+    #[error("amount_minor exceeds what the token's max_daily_minor leaves, which is {remainder}")]
+    DailyLimit { remainder: u64 },
+    #[error("an atomic request must fit into one batch, and this row exceeds its size")]
+    GroupTooLarge,
 }
 
 impl PaymentOptions {
@@ -161,6 +235,20 @@ impl PaymentRequest {
         }
     }
 
+    /// Returns the funds that the payment needs before it is batched: those of its whole atomic group.
+    pub(crate) fn get_required_amount(&self) -> u64 {
+        self.options.get_group().map_or(self.amount, |group| group.total_amount)
+    }
+
+    /// Returns the funds that no other payment may use while this one is queued.
+    pub(crate) fn get_reserved_amount(&self) -> u128 {
+        if self.options.test_controls(|controls| controls.is_reserved) {
+            self.amount.into()
+        } else {
+            0
+        }
+    }
+
     /// Returns the total length of the id, the texts and the metadata.
     pub(crate) fn count_text_bytes(&self) -> usize {
         self.remittance.count_bytes() + self.options.count_metadata_bytes()
@@ -177,7 +265,17 @@ impl PaymentRequest {
         let texts = REMITTANCE_TEXTS.into_iter().zip(texts);
         let texts = texts.map(|((name, _), (a, b))| (name, !is_equivalent(a, b)));
         let (a, b) = (&*self.options, &*accepted.options);
+        let is_hold = |options: &SparseOptions| options.test_controls(|controls| controls.is_hold);
+        let get_place = |options: &SparseOptions| {
+            options.get_group().map(|group| AtomicGroup { nonce: 0, ..group })
+        };
         let options = [
+            ("hold", is_hold(&self.options) != is_hold(&accepted.options)),
+            // A row of an atomic request may be repeated by itself.
+            (
+                "atomic",
+                get_place(&self.options).is_some_and(|it| get_place(&accepted.options) != Some(it)),
+            ),
             ("on_insufficient_funds", a.on_insufficient_funds != b.on_insufficient_funds),
             ("priority", a.priority != b.priority),
             ("process_after", a.process_after_ms != b.process_after_ms),

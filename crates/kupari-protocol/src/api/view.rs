@@ -48,7 +48,7 @@ pub enum WaitingOn {
     EarlierPayment,
     /// The payment's `process_after_ms` is in the future.
     ProcessAfter,
-    /// The member was [rolled back](super::Rollback).
+    /// The member was [rolled back](super::Rollback), or a client must act.
     Hold(HoldReason),
 }
 
@@ -60,6 +60,10 @@ pub enum HoldReason {
     /// The member may have forgotten that it cancelled this id, or paid it with other fields. A
     /// [`QueueRequest::Confirm`](super::QueueRequest::Confirm) ends this hold.
     Confirmation,
+    /// It exceeds its token's threshold, or that token was revoked.
+    Approval,
+    /// Its funds are reserved until a client releases it.
+    Release,
 }
 
 /// Why a payment will never be paid.

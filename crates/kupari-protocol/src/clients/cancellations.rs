@@ -96,6 +96,7 @@ impl Cancellations {
                 ..
             }))
             | Err(_) => "cancellation",
+            Ok(Response::Done) => "revocation",
             Ok(_) => "failure of a payment",
         };
         let reason = format!(

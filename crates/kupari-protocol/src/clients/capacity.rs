@@ -12,7 +12,7 @@ const MAX_QUEUED_TEXT_BYTES: usize = 96 << 20;
 const RESERVED_TEXT_BYTES: usize = 8 << 20;
 
 /// The funds that the payments in the reserve need until a batch takes them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ReservedFunds {
     /// The index of the member's latest header, certified or pending, when they were admitted.
     header_index: u64,
@@ -69,6 +69,9 @@ impl ReservedFunds {
         let amount = self.amount + u128::from(request.amount);
         let is_payable = amount <= state.get_available_balance()
             && request.options.process_after_ms.is_none_or(|due_ms| due_ms <= now_ms)
+            && !request
+                .options
+                .test_controls(|controls| controls.needs_approval || controls.is_hold)
             && !state.is_held_for_recovery(request);
         if is_payable {
             self.amount = amount;

@@ -4,7 +4,9 @@ use std::io;
 
 use kupari_types::AccountId;
 
-use crate::api::{Failure, PaymentStatus};
+use crate::access::Actor;
+use crate::access::actions::{check_authority, find_changeable, record_action};
+use crate::api::{ActionKind, AuditAction, Failure, HoldReason, PaymentStatus, RequestError};
 use crate::feed::backfill::refuse_possible_duplicates;
 use crate::history::IdState;
 use crate::history::query::find_payments;
@@ -22,24 +24,35 @@ use crate::step::Step;
 pub(super) fn cancel_payment(
     step: &mut Step,
     committed: &mut Committed<'_>,
+    actor: &Actor,
     id: &mut String,
     may_cancel_withdrawal: bool,
-) -> io::Result<()> {
+) -> io::Result<Result<(), RequestError>> {
     let (state, id_state) = (step.state(), step.working.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
         step.record(PaymentsRecord::CancelId(id.to_owned()));
         log_uncertainty_marker(step, id);
+        if !actor.name.is_empty() {
+            actor.log_action(step, AuditAction::CancelUnusedId(id.clone()));
+        }
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_failure_deferred(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != step.membership.config.ledger_payee())
     {
+        if !actor.name.is_empty() && find_changeable(state, id).is_some() {
+            if let Err(error) = check_authority(step, actor, queue_index) {
+                return Ok(Err(error.into()));
+            }
+            let queue_indexes = state.outbox().list_group_indexes(queue_index);
+            record_action(step, actor, ActionKind::Cancel, queue_indexes);
+        }
         decide_failure(step, queue_index, Failure::Cancelled);
     } else if id_state == IdState::Cancelled
         || id_state == IdState::Used && has_cancelled_payment(committed, id)?
     {
         log_repeated_cancellation(step, id);
     }
-    Ok(())
+    Ok(Ok(()))
 }
 
 fn has_cancelled_payment(committed: &mut Committed<'_>, id: &str) -> io::Result<bool> {
@@ -65,18 +78,29 @@ fn log_uncertainty_marker(step: &mut Step, id: &str) {
 }
 
 /// Confirms a held payment. One that is held for recovery stays so, and needs no second confirmation.
-pub(super) fn confirm_payment(step: &mut Step, batch_builder: &mut BatchBuilder, id: &str) {
+pub(super) fn confirm_payment(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    actor: &Actor,
+    id: &str,
+) -> Result<(), RequestError> {
     let state = step.state();
     if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
-        && state.get_holds().find_reason(queue_index, &payment.request).is_some()
+        && let Some(HoldReason::Recovery | HoldReason::Confirmation) =
+            state.get_holds().find_reason(queue_index, &payment.request)
     {
+        check_authority(step, actor, queue_index)?;
         let failure = step.working.failure_key.find_failure(state, id);
+        if !actor.name.is_empty() && !state.payments.confirmed.contains(&queue_index) {
+            record_action(step, actor, ActionKind::Confirm, vec![queue_index]);
+        }
         step.record(PaymentsRecord::ConfirmPayment(queue_index));
         match failure {
             Some(failure) => decide_failure(step, queue_index, failure),
-            None => batch_builder.handle_confirmation(queue_index),
+            None => batch_builder.handle_confirmation(step.state().outbox(), queue_index),
         }
     }
+    Ok(())
 }
 
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
@@ -114,7 +138,8 @@ mod tests {
             let mut committed =
                 Committed { state: &state, applied_index: 0, history: &mut history };
             for _ in 0..2 {
-                cancel_payment(&mut step, &mut committed, &mut "id".to_owned(), false).unwrap();
+                let (actor, id) = (&Actor::default(), &mut "id".to_owned());
+                cancel_payment(&mut step, &mut committed, actor, id, false).unwrap().unwrap();
             }
             let expected = step.working.failure_key.compute_failed_id("id", Failure::Cancelled);
             let log = step.state().get_failure_log(step.member);

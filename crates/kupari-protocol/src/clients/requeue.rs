@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::capacity::ReservedFunds;
 use super::submit::{Submit, accept_as_failed};
+use crate::access::Actor;
 use crate::api::{Failure, PaymentRequest};
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
@@ -40,5 +41,5 @@ pub(super) fn requeue_payments(
         }
     }
     let create_record = PaymentsRecord::AcceptUnconfirmed;
-    Submit::accept_with(step, committed, reserved_funds, requeued, create_record)
+    Submit::accept_with(step, committed, reserved_funds, &Actor::default(), requeued, create_record)
 }

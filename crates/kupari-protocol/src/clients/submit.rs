@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use super::atomic::find_group_failure;
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
+use crate::access::Actor;
+use crate::access::admission::Admission;
 use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
 use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
-use crate::payments::failures::decide_failure;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
@@ -32,9 +34,10 @@ impl Submit {
         step: &mut Step,
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
+        actor: &Actor,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
-        Self::accept_with(step, committed, reserved_funds, payments, PaymentsRecord::Accept)
+        Self::accept_with(step, committed, reserved_funds, actor, payments, PaymentsRecord::Accept)
     }
 
     /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
@@ -42,13 +45,16 @@ impl Submit {
         step: &mut Step,
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
+        actor: &Actor,
         payments: Vec<PaymentRequest>,
         create_record: fn(Vec<Arc<AcceptedPayment>>) -> PaymentsRecord,
     ) -> io::Result<Self> {
         record_clock_status(step);
         let accepted_at_ms = step.get_timestamp_ms();
         let mut queue_size = QueueSize::new(step);
+        let mut admission = Admission::new(step, actor);
         let mut accepted = Vec::new();
+        let group_failure = find_group_failure(step, committed, &payments)?;
         let mut rows = Vec::with_capacity(payments.len());
         for mut request in payments {
             if let Err(error) = request.validate(&step.membership, step.member) {
@@ -57,6 +63,7 @@ impl Submit {
             }
             let id_state =
                 step.working.ids.resolve_id(committed.history, &mut request.remittance.id)?;
+            admission.set_controls(&mut request);
             let payment = Arc::new(AcceptedPayment { request, accepted_at_ms });
             let outcome = match id_state {
                 IdState::Used => Ok(true),
@@ -71,6 +78,15 @@ impl Submit {
                     accept_as_failed(step, &payment, failure);
                     Ok(true)
                 }
+                IdState::Unused if let Some(failure) = group_failure => {
+                    accept_as_failed(step, &payment, failure);
+                    Ok(false)
+                }
+                IdState::Unused
+                    if let Err(error) = admission.check_limits(step, &payment.request) =>
+                {
+                    Err(error)
+                }
                 IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
                 IdState::Unused
                     if !queue_size.admit_payment(step, reserved_funds, &payment.request) =>
@@ -79,6 +95,7 @@ impl Submit {
                 }
                 IdState::Unused => {
                     step.working.ids.note_accepted(payment.id());
+                    admission.count_payment(&payment.request);
                     accepted.push(payment.clone());
                     Ok(false)
                 }
@@ -149,5 +166,5 @@ pub(super) fn accept_as_failed(step: &mut Step, payment: &Arc<AcceptedPayment>, 
     step.record(PaymentsRecord::Accept(vec![payment.clone()]));
     let state = step.state();
     let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
-    decide_failure(step, queue_index, failure);
+    step.record(PaymentsRecord::DecideFailure(queue_index, failure));
 }

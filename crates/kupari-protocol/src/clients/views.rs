@@ -35,12 +35,15 @@ pub(super) fn get_balance(
     };
     let available = state.get_available_balance();
     // Payments that a seal has omitted are about to be requeued if their funds are gone.
-    let pending_out = state.get_saved_balance() - available;
+    let held = state.get_held_balance();
+    let pending_out = state.get_saved_balance() - available - held;
     let unfunded = state.get_pending_amount() - pending_out;
     let queued = state.outbox().queued_amount() - state.omitted_payments().amount + unfunded;
+    let queued = queued.saturating_sub(held);
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
     Balance {
         available,
+        held,
         pending_out,
         queued,
         saved: state.get_saved_balance(),
@@ -231,7 +234,10 @@ impl<'a> PaymentLookup<'a> {
         }
         let request = &payment.request;
         let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
-        let shortfall = request.amount.saturating_sub(available);
+        let shortfall = match request.get_reserved_amount() {
+            0 => request.get_required_amount().saturating_sub(available),
+            _ => 0,
+        };
         let waiting_on = if let Some(reason) = self.holds.find_reason(queue_index, request) {
             WaitingOn::Hold(reason)
         } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {

@@ -18,8 +18,8 @@ use super::forgotten::{
 };
 use super::totals::FeedCheckpoint;
 use crate::api::{
-    AccountChange, BalanceCrossing, DiscardedStatements, Failure, FeedCorrection, MissingRange,
-    PaymentRequest, Restart, Revision, Rollback, Statement,
+    AccountChange, AuditEntry, BalanceCrossing, DiscardedStatements, Failure, FeedCorrection,
+    MissingRange, PaymentRequest, Restart, Revision, Rollback, Statement,
 };
 
 /// One element of the history.
@@ -88,6 +88,8 @@ pub enum HistoryBody {
     },
     /// A seal that executed another payer's batches. This entry has no event.
     Seal(Arc<Head>),
+    /// A token changed something other than a payment. This entry has no event.
+    Audit(Box<AuditEntry>),
 }
 
 impl HistoryBody {

@@ -18,6 +18,7 @@ use crate::api::{Failure, FundsPolicy, Priority};
 use crate::chain::named_blocks::NamedBlocks;
 use crate::history::{AcceptedPayment, split_payments};
 use crate::payments::record::PaymentsRecord;
+use crate::payments::state::groups::{GroupRole, QueueEntry};
 use crate::state::{FundsClaim, MemberState, Outbox, PendingBatch, QueueIndex};
 use crate::step::Step;
 
@@ -60,6 +61,8 @@ pub(crate) struct BatchBuilder {
     next_expiry_check_ms: u64,
     /// The failures that a scan has found, until [`get_decision_capacity`] lets them be decided.
     undecided_failures: BTreeMap<QueueIndex, Failure>,
+    /// The holds that a scan has funded, until that is recorded.
+    funded_holds: Vec<QueueIndex>,
     pub funds_check: FundsCheck,
     /// Whether the member had forgotten ids during a scan since the last reset.
     had_forgotten_ids: bool,
@@ -156,7 +159,9 @@ impl BatchBuilder {
     }
 
     /// Returns the payment at `queue_index` to the index, if a hold has removed it.
-    pub fn handle_confirmation(&mut self, queue_index: QueueIndex) {
+    pub fn handle_confirmation(&mut self, outbox: &Outbox, queue_index: QueueIndex) {
+        let queue_index =
+            outbox.iter_group(queue_index).next().map_or(queue_index, |first| first.0);
         if self.held_indexes.remove(&queue_index) {
             self.scheduled.push(0, queue_index);
             self.next_scan_ms = 0;
@@ -182,6 +187,9 @@ impl BatchBuilder {
         };
         self.undecided_failures.extend(failures);
         self.record_claims(step);
+        if !self.funded_holds.is_empty() {
+            step.record(PaymentsRecord::ReserveFunds(std::mem::take(&mut self.funded_holds)));
+        }
         if queue_indexes.is_empty() {
             return false;
         }
@@ -280,7 +288,7 @@ impl BatchBuilder {
             let has_failed = state.decided_failures().contains_key(&queue_index)
                 || self.undecided_failures.contains_key(&queue_index);
             let amount = (state.outbox().queue().get(&queue_index))
-                .map(|payment| u128::from(payment.request.amount))
+                .map(|payment| u128::from(payment.request.get_required_amount()))
                 .filter(|&amount| !has_failed && amount <= available);
             available -= amount.unwrap_or(0);
             if candidate.claim == Some(FundsClaim::Reserved) {
@@ -293,7 +301,8 @@ impl BatchBuilder {
 
     fn scan_queue(&mut self, step: &Step) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
         let (state, time) = (step.state(), step.clock.get_interval(step.now));
-        let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
+        let (holds, mut available) = (state.get_holds(), state.get_available_balance());
+        let mut held_funds = state.get_held_balance();
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
@@ -319,17 +328,32 @@ impl BatchBuilder {
             }
             let queue_index = candidate.queue_index;
             let Some(payment) = state.outbox().queue().get(&queue_index) else { continue };
-            let (request, payee, amount) =
-                (&payment.request, payment.request.payee, payment.request.amount);
-            let new_remittance_bytes = remittance_bytes + request.remittance.count_bytes();
-            if queue_indexes.len() == step.tuning.max_batch_payments
+            let (request, amount) = (&payment.request, payment.request.get_required_amount());
+            let role = request
+                .options
+                .get_group()
+                .map(|it| state.outbox().find_group_role(queue_index, it));
+            let later_rows = match role {
+                None => Vec::new(),
+                Some(GroupRole::First(rows)) => rows,
+                Some(GroupRole::Later) => continue,
+                Some(GroupRole::Incomplete) => {
+                    failures.push((queue_index, Failure::PossibleDuplicate));
+                    continue;
+                }
+            };
+            let iter_rows =
+                || [(queue_index, &**payment)].into_iter().chain(later_rows.iter().copied());
+            let row_bytes = iter_rows().map(|(_, row)| row.request.remittance.count_bytes());
+            let new_remittance_bytes = remittance_bytes + row_bytes.sum::<usize>();
+            if queue_indexes.len() + later_rows.len() >= step.tuning.max_batch_payments
                 || new_remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
             {
                 examined_count = index;
                 break;
             }
-            let total =
-                totals.entry(payee).or_insert(state.cut().get_totals(step.member).get(payee));
+            // A released hold has its own funds, and so competes with no other payment.
+            let is_reserved = request.options.test_controls(|controls| controls.is_reserved);
             let expiry_ms = state.get_expiry_ms(queue_index, payment).unwrap_or(u64::MAX);
             let block_deadline_ms = expiry_ms.saturating_sub(EXPIRY_MARGIN_MS);
             let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
@@ -342,12 +366,16 @@ impl BatchBuilder {
                 || self.undecided_failures.contains_key(&queue_index)
             {
                 continue;
-            } else if let Some(failure) = find_failure(step, time.earliest_ms, queue_index, payment)
+            } else if let Some(failure) = iter_rows()
+                .find_map(|(index, row)| find_failure(step, time.earliest_ms, index, row))
             {
                 failures.push((queue_index, failure));
-            } else if holds.find_reason(queue_index, request).is_some() {
+            } else if iter_rows()
+                .any(|(index, row)| holds.find_reason(index, &row.request).is_some())
+            {
                 self.held_indexes.insert(queue_index);
-            } else if let Some(failure) = step.working.failure_key.find_failure(state, payment.id())
+            } else if let Some(failure) = iter_rows()
+                .find_map(|(_, row)| step.working.failure_key.find_failure(state, row.id()))
             {
                 // No confirmation overrides a failure from before a rollback.
                 failures.push((queue_index, failure));
@@ -366,27 +394,37 @@ impl BatchBuilder {
                     reserved += u128::from(amount);
                 }
                 keep_waiting(candidate.claim);
-            } else if u128::from(amount) > available && !is_refusable {
+            } else if is_reserved && u128::from(amount) > held_funds {
+                uncertain_count += 1;
+                self.scheduled.push(0, queue_index);
+            } else if !is_reserved && u128::from(amount) > available && !is_refusable {
                 pass_over(Candidate { required_amount: amount, claim: None, ..candidate }, amount);
-            } else if u128::from(amount) > available {
+            } else if !is_reserved && u128::from(amount) > available {
                 if !self.funds_check.contains(queue_index) {
                     self.funds_check.request_round(queue_index);
                 }
                 blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
                 keep_waiting(Some(FundsClaim::Unfunded));
-            } else if u128::from(amount) > available - reserved {
+            } else if !is_reserved && u128::from(amount) > available - reserved {
                 // It never blocks the oldest reservation, so the waits have no cycle.
                 if is_refusable && reserved_since_ms < candidate.ready_ms {
                     blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
                 }
                 keep_waiting(is_refusable.then_some(FundsClaim::Unfunded));
-            } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
+            } else if !is_reserved
+                && candidate.ready_ms >= blocked_since_ms
+                && time.latest_ms < block_deadline_ms
+            {
                 reserved += u128::from(amount);
                 keep_waiting(Some(FundsClaim::Reserved));
-            } else if let Some(new_total) = total.checked_add(amount) {
-                (*total, available) = (new_total, available - u128::from(amount));
+            } else if request.options.test_controls(|controls| controls.awaits_release()) {
+                available -= u128::from(amount);
+                self.funded_holds.extend(iter_rows().map(|(index, _)| index));
+                self.held_indexes.insert(queue_index);
+            } else if add_to_totals(state, &mut totals, iter_rows()) {
+                *if is_reserved { &mut held_funds } else { &mut available } -= u128::from(amount);
                 remittance_bytes = new_remittance_bytes;
-                queue_indexes.push(queue_index);
+                queue_indexes.extend(iter_rows().map(|(index, _)| index));
             } else {
                 failures.push((queue_index, Failure::TotalOverflow));
             }
@@ -481,6 +519,27 @@ impl BatchBuilder {
             self.unfunded.retain(|candidate| queue.contains_key(&candidate.queue_index));
         }
     }
+}
+
+/// Adds all `rows` to the `totals` of their payees and returns true, unless one would overflow.
+fn add_to_totals<'a>(
+    state: &MemberState,
+    totals: &mut BTreeMap<AccountId, u64>,
+    rows: impl Iterator<Item = QueueEntry<'a>> + Clone,
+) -> bool {
+    let requests = rows.map(|(_, payment)| &payment.request);
+    for (added_count, request) in requests.clone().enumerate() {
+        let get_saved_total = || state.cut().get_totals(state.member).get(request.payee);
+        let total = totals.entry(request.payee).or_insert_with(get_saved_total);
+        let Some(new_total) = total.checked_add(request.amount) else {
+            for added in requests.take(added_count) {
+                totals.entry(added.payee).and_modify(|total| *total -= added.amount);
+            }
+            return false;
+        };
+        *total = new_total;
+    }
+    true
 }
 
 fn is_account_active(step: &Step) -> bool {

@@ -30,12 +30,17 @@ pub(crate) fn get_decision_capacity(state: &MemberState) -> usize {
 
 /// Decides that the queued payment at `queue_index` fails, unless that is decided already.
 /// One that a seal has omitted is pending, and fails only if the account closes.
+/// The other payments of its atomic group fail in the same way.
 pub(crate) fn decide_failure(step: &mut Step, queue_index: QueueIndex, failure: Failure) {
     let is_omitted = step.state().omitted_payments().sequences.contains_key(&queue_index);
-    if (!is_omitted || failure == Failure::AccountClosed)
-        && !step.state().decided_failures().contains_key(&queue_index)
-    {
-        step.record(PaymentsRecord::DecideFailure(queue_index, failure));
+    let is_decided = |step: &Step, index| step.state().decided_failures().contains_key(&index);
+    if is_omitted && failure != Failure::AccountClosed || is_decided(step, queue_index) {
+        return;
+    }
+    for index in step.state().outbox().list_group_indexes(queue_index) {
+        if !is_decided(step, index) {
+            step.record(PaymentsRecord::DecideFailure(index, failure));
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::{AccountId, Header};
 
-use crate::api::{BalanceAlert, Failure};
+use crate::api::{BalanceAlert, Failure, PaymentAction};
 use crate::formats::define_tagged_enum;
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::{FailedId, FailureLog};
@@ -55,6 +55,10 @@ define_tagged_enum! {
         FinishFailedIdImport = 121,
         /// Notes whether the leader knows the Unix time well enough to count default expiries from it.
         SetClockSynchronized(bool) = 124,
+        /// Reserves the funds of these queued holds.
+        ReserveFunds(Vec<QueueIndex>) = 126,
+        /// Applies a client's action to these queued payments.
+        ApplyAction(Vec<QueueIndex>, PaymentAction) = 127,
     }
 }
 
@@ -102,6 +106,18 @@ impl MemberState {
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
             &PaymentsRecord::SetClockSynchronized(value) => self.set_clock_synchronized(value),
             PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batch(),
+            PaymentsRecord::ReserveFunds(queue_indexes) => {
+                for &queue_index in queue_indexes {
+                    self.payments.outbox.update_controls(queue_index, |it| it.is_reserved = true);
+                }
+            }
+            PaymentsRecord::ApplyAction(queue_indexes, action) => {
+                for &queue_index in queue_indexes {
+                    self.payments
+                        .outbox
+                        .update_controls(queue_index, |it| it.apply_action(action.clone()));
+                }
+            }
             PaymentsRecord::RequeueOmittedPayments => self.payments.omitted_payments.clear(),
             PaymentsRecord::ReconcilePayee(payee) => self.reconcile_payee(*payee),
             PaymentsRecord::SetReconciliationIndex(payee) => self.set_reconciliation_index(*payee),

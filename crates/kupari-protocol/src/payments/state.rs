@@ -4,6 +4,7 @@ pub(crate) mod balance;
 pub(crate) mod claims;
 pub(crate) mod expiry;
 pub(crate) mod failures;
+pub(crate) mod groups;
 pub(crate) mod holds;
 pub(crate) mod omitted;
 pub(crate) mod outbox;

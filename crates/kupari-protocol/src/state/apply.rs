@@ -14,7 +14,11 @@ impl MemberState {
             Record::Chain(record) => self.apply_chain_record(record, &mut |state, event| {
                 state.handle_chain_event(event, history)
             }),
-            Record::Payments(record) => self.apply_payments_record(record, history),
+            Record::Payments(record) => {
+                self.update_daily_usage(record);
+                self.apply_payments_record(record, history)
+            }
+            Record::Access(record) => self.apply_access_record(record),
             Record::Feed(record) => self.apply_feed_record(record, history),
             Record::Migration(record) => self.apply_migration_record(record),
         }
@@ -41,6 +45,7 @@ impl MemberState {
         if self.mark_rollback_reported() {
             self.feed.repeatable_totals.clear();
             self.hold_restored_payments(history);
+            self.mark_tokens_restored();
         }
     }
 }

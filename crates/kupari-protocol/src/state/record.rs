@@ -1,6 +1,7 @@
 //! The changes that the leader replicates.
 
 use super::MemberState;
+use crate::access::record::AccessRecord;
 use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
 use crate::formats::define_tagged_union;
@@ -20,6 +21,7 @@ define_tagged_union! {
         Chain(ChainRecord),
         Payments(PaymentsRecord),
         Feed(FeedRecord),
+        Access(AccessRecord),
         Migration(MigrationRecord),
     }
 }

@@ -57,6 +57,7 @@ impl MemberState {
                 chain: read_section(bytes)?,
                 payments: read_section(bytes)?,
                 feed: read_section(bytes)?,
+                access: read_section(bytes)?,
             },
             2..VERSION => migration::read_state(membership, version, bytes)?,
             _ => {
@@ -74,11 +75,12 @@ impl MemberState {
     }
 
     pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {
-        let Self { member, time_ms, chain, payments, feed } = self;
+        let Self { member, time_ms, chain, payments, feed, access } = self;
         let mut bytes = encode(&(VERSION_MARKER, VERSION, history_end, member, time_ms));
         write_section(&mut bytes, chain);
         write_section(&mut bytes, payments);
         write_section(&mut bytes, feed);
+        write_section(&mut bytes, access);
         bytes
     }
 }

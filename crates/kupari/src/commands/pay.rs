@@ -83,6 +83,9 @@ pub struct SubmitOptions {
     /// is due.
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     expires_at: Option<Timestamp>,
+    /// Reserve the funds, and pay only after `kupari release`. The reservation then counts as success.
+    #[arg(long)]
+    hold: bool,
     /// How long to wait for the status `saved`. With 0s, acceptance counts as success.
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -107,6 +110,7 @@ impl SubmitOptions {
             priority: self.priority,
             process_after: self.process_after,
             expires_at: self.expires_at,
+            hold: self.hold,
             metadata: self.metadata.iter().cloned().collect(),
             ..NewPayment::default()
         }
@@ -181,7 +185,11 @@ pub async fn submit_single_payment(
             result => result.with_context(|| format!("the outcome is unknown; {retry_advice}"))?,
         };
         let replayed = *first_replayed.get_or_insert(interpret_replayed(replayed, was_in_use));
-        if payment.status.is_final() || payment.is_scheduled() || start.elapsed() >= options.wait {
+        if payment.status.is_final()
+            || payment.is_scheduled()
+            || payment.is_awaiting_action()
+            || start.elapsed() >= options.wait
+        {
             break Accepted { payment, replayed };
         }
     };
@@ -197,6 +205,7 @@ pub async fn submit_single_payment(
         bail!("the payment is {status}, and will never be paid");
     } else if !submission.payment.status.is_saved()
         && !submission.payment.is_scheduled()
+        && submission.payment.waiting_on != Some(WaitingOn::Release)
         && !options.wait.is_zero()
     {
         let hold_advice = match submission.payment.waiting_on {
@@ -206,6 +215,7 @@ pub async fn submit_single_payment(
             Some(WaitingOn::Recovery) => {
                 "the member lost records, and may have paid this id already, so use no other id; "
             }
+            Some(WaitingOn::Approval) => "another token must run kupari approve; ",
             _ => "",
         };
         bail!(

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::{PaymentStatus, RefusalReason};
+use kupari_client::api::{PaymentStatus, RefusalReason, WaitingOn};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
 use kupari_types::text::normalize_text;
@@ -110,10 +110,14 @@ pub struct Summary {
     #[serde(skip)]
     possible_duplicate_count: usize,
     unfinished_count: usize,
-    /// The rows whose ids the member had accepted before this run.
+    /// The unfinished rows that wait for an approval.
+    approval_count: usize,
+    /// The unfinished rows whose funds are reserved until their release.
+    held_count: usize,
     /// The unfinished rows that no node is known to have accepted.
     #[serde(skip)]
     unknown_count: usize,
+    /// The rows whose ids the member had accepted before this run.
     replayed_count: usize,
     #[serde(with = "minor_units")]
     replayed_minor: u128,
@@ -130,7 +134,10 @@ impl Summary {
             let amount = u128::from(row.payment.amount_minor);
             summary.total_minor += amount;
             summary.unknown_count += usize::from(outcome.is_none());
-            if let Some(Ok(Accepted { replayed, .. })) = outcome {
+            if let Some(Ok(Accepted { payment, replayed })) = outcome {
+                summary.approval_count +=
+                    usize::from(payment.waiting_on == Some(WaitingOn::Approval));
+                summary.held_count += usize::from(payment.waiting_on == Some(WaitingOn::Release));
                 summary.replayed_count += usize::from(*replayed == Some(true));
                 summary.replayed_minor += if *replayed == Some(true) { amount } else { 0 };
                 summary.resent_count += usize::from(replayed.is_none());
@@ -173,7 +180,12 @@ impl Summary {
             self.unknown_count
         );
         ensure!(
-            *unfinished_count == 0 || is_unfinished_allowed,
+            self.approval_count == 0 || is_unfinished_allowed,
+            "{} payments wait until another token runs kupari approve --result-file {result_file}",
+            self.approval_count
+        );
+        ensure!(
+            *unfinished_count == self.held_count || is_unfinished_allowed,
             "{unfinished_count} payments are not saved yet and may still be paid; to keep waiting, \
              repeat the command, which cannot pay a row twice"
         );
@@ -202,6 +214,9 @@ impl fmt::Display for Summary {
                 formatter,
                 ", unknown for {count} that an interrupted request may have submitted"
             )?;
+        }
+        if self.held_count > 0 {
+            write!(formatter, "; {} are held until their release", self.held_count)?;
         }
         write!(formatter, "; see {}", self.result_file)
     }

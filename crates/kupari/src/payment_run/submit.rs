@@ -39,7 +39,9 @@ pub type Outcome = Option<Result<Accepted, Problem>>;
 /// Returns whether the run has no reason to wait for the row.
 fn is_final(outcome: &Outcome) -> bool {
     match outcome {
-        Some(Ok(Accepted { payment, .. })) => payment.status.is_final() || payment.is_scheduled(),
+        Some(Ok(Accepted { payment, .. })) => {
+            payment.status.is_final() || payment.is_scheduled() || payment.is_awaiting_action()
+        }
         Some(Err(problem)) => !problem.retryable,
         None => false,
     }
@@ -71,6 +73,7 @@ fn get_priority_rank(row: &Row) -> u8 {
 
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
+/// With `is_atomic`, every request has all rows.
 /// `checks` are those of `rows`. Returns an outcome for each row, even if the run stops with an error.
 pub async fn submit_rows(
     client: &MemberClient,
@@ -78,14 +81,16 @@ pub async fn submit_rows(
     checks: &[PaymentCheck],
     wait: Duration,
     should_confirm: bool,
+    is_atomic: bool,
 ) -> (Vec<Outcome>, Result<(), NodeError>) {
     let mut outcomes: Vec<Outcome> = vec![None; rows.len()];
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
     let mut is_in_doubt = vec![false; rows.len()];
-    let mut unfinished = list_submission_order(rows);
+    let mut unfinished =
+        if is_atomic { Vec::from_iter(0..rows.len()) } else { list_submission_order(rows) };
     let (mut finished_count, mut progressed_at, mut printed_at) =
         (0, Instant::now(), Instant::now());
-    let chunk_row_count = compute_chunk_row_count(rows);
+    let chunk_row_count = if is_atomic { rows.len().max(1) } else { compute_chunk_row_count(rows) };
     loop {
         // A row may have finished since its last response, so one more pass follows the timeout.
         let (has_timed_out, initial_finished_count) =
@@ -94,8 +99,14 @@ pub async fn submit_rows(
         for indexes in unfinished.chunks(chunk_row_count) {
             let payments: Vec<_> =
                 indexes.iter().map(|&index| rows[index].payment.clone()).collect();
-            let (results, earlier_attempts) =
-                client.call_traced(|node| node.submit_payments(&payments, request_wait)).await;
+            let (results, earlier_attempts) = match is_atomic {
+                true => {
+                    client.call_traced(|node| node.submit_atomically(&payments, request_wait)).await
+                }
+                false => {
+                    client.call_traced(|node| node.submit_payments(&payments, request_wait)).await
+                }
+            };
             if earlier_attempts == EarlierAttempts::PossiblyExecuted {
                 for &index in indexes {
                     is_in_doubt[index] = true;
@@ -115,11 +126,12 @@ pub async fn submit_rows(
                     };
                     Accepted { payment, replayed }
                 });
+                let was_final = is_final(&outcomes[index]);
                 let is_transient = result.as_ref().is_err_and(|problem| problem.retryable);
                 if !(is_transient && is_in_doubt[index]) {
                     outcomes[index] = Some(result);
                 }
-                if is_final(&outcomes[index]) {
+                if is_final(&outcomes[index]) && !was_final {
                     (finished_count, progressed_at) = (finished_count + 1, Instant::now());
                 }
             }
@@ -131,7 +143,9 @@ pub async fn submit_rows(
                 eprintln!("{finished_count} of {} payments finished", rows.len());
             }
         }
-        unfinished.retain(|&index| !is_final(&outcomes[index]));
+        if !is_atomic || outcomes.iter().all(is_final) {
+            unfinished.retain(|&index| !is_final(&outcomes[index]));
+        }
         if unfinished.is_empty()
             || wait.is_zero()
             || has_timed_out && finished_count == initial_finished_count

@@ -1,5 +1,7 @@
 //! The node API and the commands that call it, as a member's own systems use them.
 
+mod access;
+mod atomic;
 mod cancellation;
 mod commands;
 mod duplicate_rows;

@@ -98,6 +98,7 @@ impl Fixture {
             options: (direction == Direction::Outgoing).then(Default::default),
             status,
             time_ms: self.time_ms,
+            accepted_at_ms: self.time_ms,
         }
     }
 
@@ -153,7 +154,10 @@ impl Fixture {
     pub fn append_entry(&mut self, body: HistoryBody, rows: Vec<Row<'static>>) {
         self.append_open_group();
         let time_ms = self.time_ms;
-        self.rows.extend(rows.into_iter().map(|row| Row { time_ms, ..row }));
+        self.rows.extend(rows.into_iter().map(|row| {
+            let accepted_at_ms = if row.options.is_some() { 0 } else { time_ms };
+            Row { time_ms, accepted_at_ms, ..row }
+        }));
         self.storage.history.append(Arc::new(HistoryEntry { time_ms, body })).unwrap();
     }
 

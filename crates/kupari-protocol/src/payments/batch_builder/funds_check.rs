@@ -82,7 +82,8 @@ impl FundsCheck {
         let available = state.get_available_balance();
         for queue_index in self.round.take()?.queue_indexes {
             let Some(payment) = state.outbox().queue().get(&queue_index) else { continue };
-            let shortfall = u128::from(payment.request.amount).saturating_sub(available);
+            let shortfall =
+                u128::from(payment.request.get_required_amount()).saturating_sub(available);
             if shortfall > missing_funds {
                 self.requested_indexes.remove(&queue_index);
                 unfunded_indexes.insert(queue_index);

@@ -17,9 +17,17 @@ impl MemberState {
             + self.payments.omitted_payments.amount
     }
 
-    /// Returns the member's own funds after its saved and pending payments.
+    /// Returns the part of the member's funds that holds have reserved. It is less than their sum only
+    /// if a restore of the ledger has reverted funds.
+    pub(crate) fn get_held_balance(&self) -> u128 {
+        let unspent = self.get_saved_balance().saturating_sub(self.get_pending_amount());
+        unspent.min(self.payments.outbox.reserved_amount())
+    }
+
+    /// Returns the member's own funds after its saved and pending payments, and its holds.
     pub(crate) fn get_available_balance(&self) -> u128 {
-        self.get_saved_balance().saturating_sub(self.get_pending_amount())
+        let committed_amount = self.get_pending_amount() + self.payments.outbox.reserved_amount();
+        self.get_saved_balance().saturating_sub(committed_amount)
     }
 
     pub(crate) fn balance_alert(&self) -> Option<(BalanceAlert, bool)> {

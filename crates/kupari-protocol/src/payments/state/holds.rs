@@ -40,7 +40,7 @@ impl Holds<'_> {
         {
             Some(HoldReason::Confirmation)
         } else {
-            None
+            request.options.controls()?.find_hold_reason()
         }
     }
 

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Header;
 
 use super::queued_ids::QueuedIds;
+use crate::api::PaymentControls;
 use crate::history::AcceptedPayment;
 
 /// The position of a payment in the order of acceptance.
@@ -34,6 +35,9 @@ pub(crate) struct Outbox {
     queue: BTreeMap<QueueIndex, Arc<AcceptedPayment>>,
     queued_amount: u128,
     queued_text_bytes: usize,
+    /// The part of `queued_amount` that holds have reserved.
+    #[borsh(skip)]
+    reserved_amount: u128,
     pending: Option<PendingBatch>,
     /// Covers both the queue and the pending batch.
     #[borsh(skip)]
@@ -49,6 +53,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     fn index_queue(&mut self) {
+        self.reserved_amount = self.queue.values().map(|it| it.request.get_reserved_amount()).sum();
         let pending = self.pending.iter().flat_map(|batch| &batch.payments);
         for (&queue_index, payment) in
             pending.map(|(queue_index, it)| (queue_index, it)).chain(&self.queue)
@@ -63,6 +68,10 @@ impl Outbox {
 
     pub fn queued_amount(&self) -> u128 {
         self.queued_amount
+    }
+
+    pub fn reserved_amount(&self) -> u128 {
+        self.reserved_amount
     }
 
     pub fn queued_text_bytes(&self) -> usize {
@@ -167,6 +176,7 @@ impl Outbox {
     }
 
     fn enqueue(&mut self, queue_index: QueueIndex, payment: Arc<AcceptedPayment>) {
+        self.reserved_amount += payment.request.get_reserved_amount();
         self.queued_amount += u128::from(payment.request.amount);
         self.queued_text_bytes += payment.request.count_text_bytes();
         self.queue.insert(queue_index, payment);
@@ -174,9 +184,23 @@ impl Outbox {
 
     fn dequeue(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
         let payment = self.queue.remove(&queue_index).expect("records name only queued payments");
+        self.reserved_amount -= payment.request.get_reserved_amount();
         self.queued_amount -= u128::from(payment.request.amount);
         self.queued_text_bytes -= payment.request.count_text_bytes();
         payment
+    }
+
+    pub(crate) fn update_controls(
+        &mut self,
+        queue_index: QueueIndex,
+        update: impl FnOnce(&mut PaymentControls),
+    ) {
+        let mut payment = self.dequeue(queue_index);
+        self.queue_indexes_by_id.remove(queue_index, &payment);
+        update(Arc::make_mut(&mut payment).request.options.controls_mut());
+        self.queue_indexes_by_id.insert(queue_index, payment.clone());
+        self.enqueue(queue_index, payment);
+        self.has_unanchored_change = true;
     }
 
     pub(crate) fn remove(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {

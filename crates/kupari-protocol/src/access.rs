@@ -1,0 +1,40 @@
+//! The member's tokens: who may spend, how much, and who did.
+//!
+//! A node authenticates a client and checks its permissions. The leader then checks that the token is
+//! still valid, and applies its limits, against the working state. So the checks of concurrent calls
+//! to all nodes are ordered with each other and with revocations, and a new leader has them all.
+
+pub(crate) mod actions;
+pub(crate) mod admission;
+pub(crate) mod record;
+pub(crate) mod request;
+pub(crate) mod state;
+pub(crate) mod tokens;
+
+use crate::api::{AuditAction, AuditEntry, PaymentError, PaymentRequest, TokenName, TokenPolicy};
+use crate::history::{HistoryBody, HistoryRecord};
+use crate::step::Step;
+
+/// The valid token of a request. The default is the member itself, which has no limits.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Actor {
+    pub name: TokenName,
+    /// Whether `name` is a key of the replicated tokens.
+    is_replicated: bool,
+}
+
+impl Actor {
+    fn find_policy<'a>(&self, step: &'a Step) -> Option<&'a TokenPolicy> {
+        let token = step.state().access.tokens.get(&self.name).filter(|_| self.is_replicated)?;
+        Some(&token.token.policy)
+    }
+
+    fn check_payment(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
+        self.find_policy(step).map_or(Ok(()), |policy| policy.check_payment(request))
+    }
+
+    pub fn log_action(&self, step: &mut Step, action: AuditAction) {
+        let entry = AuditEntry { actor: self.name.clone(), action };
+        step.record(HistoryRecord::AppendHistory(HistoryBody::Audit(entry.into())));
+    }
+}

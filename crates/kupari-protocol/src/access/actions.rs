@@ -1,0 +1,96 @@
+//! What tokens do to queued payments. An action on a payment of an atomic group applies to all of them.
+
+use std::collections::BTreeSet;
+
+use super::Actor;
+use crate::api::{AccessError, ActionKind, PaymentAction, PaymentControls, TokenName};
+use crate::payments::batch_builder::BatchBuilder;
+use crate::payments::record::PaymentsRecord;
+use crate::state::{MemberState, QueueIndex, Stage};
+use crate::step::Step;
+
+/// Returns whether the queued payment at `queue_index` is neither about to fail nor shown as pending.
+fn is_changeable(state: &MemberState, queue_index: QueueIndex) -> bool {
+    !state.decided_failures().contains_key(&queue_index)
+        && !state.omitted_payments().sequences.contains_key(&queue_index)
+}
+
+/// Returns the queue index of the payment `id`, if an action can still affect it.
+pub(crate) fn find_changeable(state: &MemberState, id: &str) -> Option<QueueIndex> {
+    let (_, Stage::Queued(queue_index)) = state.outbox().find(id)? else { return None };
+    is_changeable(state, queue_index).then_some(queue_index)
+}
+
+/// Fails unless `actor` could have submitted the payment at `queue_index` and the rest of its group.
+pub(crate) fn check_authority(
+    step: &Step,
+    actor: &Actor,
+    queue_index: QueueIndex,
+) -> Result<(), AccessError> {
+    step.state().outbox().iter_group(queue_index).try_for_each(|(_, payment)| {
+        let result = actor.check_payment(step, &payment.request);
+        result.map_err(|error| AccessError::BeyondLimits(payment.id().to_owned(), error))
+    })
+}
+
+pub(crate) fn record_action(
+    step: &mut Step,
+    actor: &Actor,
+    kind: ActionKind,
+    queue_indexes: Vec<QueueIndex>,
+) {
+    if !queue_indexes.is_empty() {
+        let action =
+            PaymentAction { kind, actor: actor.name.clone(), time_ms: step.get_timestamp_ms() };
+        step.record(PaymentsRecord::ApplyAction(queue_indexes, action));
+    }
+}
+
+/// Approves or releases those of the payments `ids` that wait for it, or none after an error.
+pub(crate) fn unblock_payments(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    actor: &Actor,
+    kind: ActionKind,
+    ids: &[String],
+) -> Result<(), AccessError> {
+    let is_waiting = |controls: &PaymentControls| match kind {
+        ActionKind::Approve => controls.needs_approval,
+        _ => controls.awaits_release(),
+    };
+    let (state, mut queue_indexes) = (step.state(), BTreeSet::new());
+    for queue_index in ids.iter().filter_map(|id| find_changeable(state, id)) {
+        let payment = &state.outbox().queue()[&queue_index];
+        let options = &payment.request.options;
+        if queue_indexes.contains(&queue_index) || !options.test_controls(is_waiting) {
+            continue;
+        } else if kind == ActionKind::Approve && options.created_by == actor.name {
+            return Err(AccessError::OwnPayment(payment.id().to_owned()));
+        }
+        check_authority(step, actor, queue_index)?;
+        queue_indexes.extend(state.outbox().list_group_indexes(queue_index));
+    }
+    queue_indexes
+        .iter()
+        .for_each(|&index| batch_builder.handle_confirmation(state.outbox(), index));
+    record_action(step, actor, kind, Vec::from_iter(queue_indexes));
+    Ok(())
+}
+
+/// Holds the queued payments that depend on the token `revoked_name`, which `actor` revokes.
+pub(super) fn require_new_approvals(step: &mut Step, actor: &Actor, revoked_name: &TokenName) {
+    let state = step.state();
+    let payments = state.outbox().queue().iter().filter(|&(&queue_index, payment)| {
+        let options = &payment.request.options;
+        let has_acted = |controls: &PaymentControls| {
+            let actors =
+                [ActionKind::Approve, ActionKind::Release].map(|it| controls.find_actor(it));
+            actors.contains(&Some(revoked_name))
+        };
+        (options.created_by == *revoked_name || options.test_controls(has_acted))
+            && !options.test_controls(|controls| controls.needs_approval)
+            && is_changeable(state, queue_index)
+    });
+    let queue_indexes = payments.map(|(&queue_index, _)| queue_index).collect();
+    record_action(step, actor, ActionKind::RequireApproval, queue_indexes);
+}

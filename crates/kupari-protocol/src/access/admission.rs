@@ -1,0 +1,69 @@
+//! Applies a token's limits to the new payments of one request.
+
+use super::Actor;
+use crate::api::{PaymentError, PaymentRequest};
+use crate::step::Step;
+
+/// What the payments that are admitted so far leave to the next one.
+#[derive(Clone)]
+pub(crate) struct Admission<'a> {
+    actor: &'a Actor,
+    approval_above: u64,
+    daily_remainder: Option<u64>,
+    /// The funds that no queued payment needs. A hold reserves them at once, without waiting for its turn.
+    spare_funds: u128,
+    due_by_ms: u64,
+}
+
+impl<'a> Admission<'a> {
+    pub fn new(step: &Step, actor: &'a Actor) -> Self {
+        let (state, policy) = (step.state(), actor.find_policy(step));
+        let daily_remainder = policy.and_then(|policy| policy.max_daily).map(|limit| {
+            let usage = state.access.tokens[&actor.name].sum_usage(step.get_timestamp_ms());
+            limit.saturating_sub(usage.try_into().unwrap_or(u64::MAX))
+        });
+        let unfunded_amount = state.outbox().queued_amount() - state.outbox().reserved_amount();
+        Self {
+            actor,
+            approval_above: policy.and_then(|policy| policy.approval_above).unwrap_or(u64::MAX),
+            daily_remainder,
+            spare_funds: state.get_available_balance().saturating_sub(unfunded_amount),
+            due_by_ms: step.clock.get_interval(step.now).earliest_ms,
+        }
+    }
+
+    /// Sets who submitted `request`, and what it waits for. A requeued payment has both already.
+    pub fn set_controls(&self, request: &mut PaymentRequest) {
+        if self.actor.name.is_empty() {
+            return;
+        }
+        let amount = request.get_required_amount();
+        let options = &mut request.options;
+        options.created_by = self.actor.name.clone();
+        if amount > self.approval_above {
+            options.controls_mut().needs_approval = true;
+        } else if options.test_controls(|controls| controls.is_hold)
+            && u128::from(amount) <= self.spare_funds
+            && options.process_after_ms.is_none_or(|due_ms| due_ms <= self.due_by_ms)
+        {
+            options.controls_mut().is_reserved = true;
+        }
+    }
+
+    pub fn check_limits(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
+        self.actor.check_payment(step, request)?;
+        match self.daily_remainder.filter(|&remainder| request.amount > remainder) {
+            Some(remainder) => Err(PaymentError::DailyLimit { remainder }),
+            None => Ok(()),
+        }
+    }
+
+    /// Counts `request`, which has passed [`Self::check_limits`].
+    pub fn count_payment(&mut self, request: &PaymentRequest) {
+        self.daily_remainder = self.daily_remainder.map(|remainder| remainder - request.amount);
+        // All payments of a group must get the same controls.
+        if request.options.get_group().is_none() {
+            self.spare_funds = self.spare_funds.saturating_sub(request.amount.into());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The replicated tokens, and what each has spent.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::api::{Failure, Token, TokenHash, TokenName};
+use crate::formats::Section;
+use crate::payments::record::PaymentsRecord;
+use crate::state::{MemberState, QueueIndex};
+
+/// Payments are summed by the interval of their acceptance, so one counts for up to this much longer than a day.
+const USAGE_INTERVAL_MS: u64 = 10 * 60 * 1_000;
+const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccessState {
+    pub tokens: BTreeMap<TokenName, TokenState>,
+    /// The revoked tokens of configuration files.
+    pub revoked_hashes: BTreeSet<TokenHash>,
+    /// The latest revocations, oldest first.
+    pub revoked_names: VecDeque<TokenName>,
+}
+
+impl Section for AccessState {
+    const NAME: &str = "access";
+    const VERSION: u32 = 1;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TokenState {
+    pub token: Token,
+    /// Earlier payments with its name are those of a revoked token.
+    first_queue_index: QueueIndex,
+    /// The sum of its payments that have not failed, by interval. It is empty without a daily limit.
+    usage: BTreeMap<u64, u128>,
+    /// Whether it precedes a rollback, which may have lost its revocation.
+    pub is_restored: bool,
+}
+
+impl TokenState {
+    pub fn new(token: Token, first_queue_index: QueueIndex) -> Self {
+        Self { token, first_queue_index, usage: BTreeMap::new(), is_restored: false }
+    }
+
+    /// Returns the amount that counts toward the daily limit at the Unix time `now_ms`.
+    pub fn sum_usage(&self, now_ms: u64) -> u128 {
+        self.usage.range(get_first_interval(now_ms)..).map(|(_, amount)| amount).sum()
+    }
+}
+
+fn get_first_interval(now_ms: u64) -> u64 {
+    now_ms.saturating_sub(DAY_MS) / USAGE_INTERVAL_MS
+}
+
+impl MemberState {
+    /// Counts the payments that `record` is about to accept, and discounts one that it is about to fail.
+    pub(crate) fn update_daily_usage(&mut self, record: &PaymentsRecord) {
+        let tokens = &mut self.access.tokens;
+        match *record {
+            _ if tokens.is_empty() => {}
+            PaymentsRecord::Accept(ref payments)
+            | PaymentsRecord::AcceptUnconfirmed(ref payments) => {
+                for payment in payments {
+                    let token = tokens.get_mut(&payment.request.options.created_by);
+                    let Some(token) = token.filter(|it| it.token.policy.max_daily.is_some()) else {
+                        continue;
+                    };
+                    let interval = payment.accepted_at_ms / USAGE_INTERVAL_MS;
+                    *token.usage.entry(interval).or_default() += u128::from(payment.request.amount);
+                    // Pruning by count, and not by time, keeps the usage if a clock jumps ahead and back.
+                    if token.usage.len() as u64 > 2 * DAY_MS / USAGE_INTERVAL_MS {
+                        token.usage.pop_first();
+                    }
+                }
+            }
+            PaymentsRecord::Fail(queue_index, failure)
+            | PaymentsRecord::RepeatFailure(queue_index, failure)
+                if failure != Failure::PossibleDuplicate =>
+            {
+                let payment = &self.payments.outbox.queue()[&queue_index];
+                if let Some(token) = tokens.get_mut(&payment.request.options.created_by)
+                    && token.first_queue_index <= queue_index
+                    && let Some(amount) =
+                        token.usage.get_mut(&(payment.accepted_at_ms / USAGE_INTERVAL_MS))
+                {
+                    *amount = amount.saturating_sub(payment.request.amount.into());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn mark_tokens_restored(&mut self) {
+        self.access.tokens.values_mut().for_each(|token| token.is_restored = true);
+    }
+}

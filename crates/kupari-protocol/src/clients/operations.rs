@@ -1,0 +1,88 @@
+//! The requests that are made in the name of a token.
+
+use std::io;
+
+use super::anchoring::Answer;
+use crate::access::Actor;
+use crate::access::actions::unblock_payments;
+use crate::access::tokens::{create_token, list_tokens, revoke_token};
+use crate::api::{
+    AccessError, AccessRequest, AccountRequest, ActionKind, AuditAction, Credential, Operation,
+    QueueRequest, Request, RequestError, Response,
+};
+use crate::history::IdState;
+use crate::payments::batch_builder::BatchBuilder;
+use crate::state::Committed;
+use crate::step::Step;
+
+/// Returns the credential of `request`, and the request that it wraps, if any.
+pub(super) fn split_credential(request: Request) -> (Option<Credential>, Request) {
+    let Request::Access(AccessRequest::Execute(credential, operation)) = request else {
+        return (None, request);
+    };
+    let request = match operation {
+        Operation::Queue(request) => request.into(),
+        Operation::Account(request) => request.into(),
+        operation => AccessRequest::Execute(credential.clone(), operation).into(),
+    };
+    (Some(credential), request)
+}
+
+/// Returns what the audit log records of a `request` that changes no payment.
+pub(super) fn find_audit_action(request: &Request) -> Option<AuditAction> {
+    Some(match *request {
+        Request::Queue(QueueRequest::Reconcile { payee }) => AuditAction::Reconcile(payee),
+        Request::Account(AccountRequest::Settle) => AuditAction::Settle,
+        Request::Account(AccountRequest::EndAbstention) => AuditAction::EndAbstention,
+        Request::Account(AccountRequest::SetBalanceAlert { alert, .. }) => {
+            AuditAction::SetBalanceAlert(alert)
+        }
+        _ => return None,
+    })
+}
+
+/// Executes a `request` that [`split_credential`] has returned.
+pub(super) fn execute_request(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    committed: &mut Committed<'_>,
+    actor: &Actor,
+    request: AccessRequest,
+) -> io::Result<Answer> {
+    let operation = match request {
+        AccessRequest::ListTokens(version) => {
+            return Ok(Ok(Response::Tokens(list_tokens(step, version))));
+        }
+        AccessRequest::Execute(_, operation) => operation,
+    };
+    let (kind, mut ids) = match operation {
+        Operation::CreateToken { name, hash, policy } => {
+            let result = create_token(step, actor, name, hash, policy);
+            return Ok(result
+                .map(|token| Response::Token(token.into()))
+                .map_err(RequestError::from));
+        }
+        Operation::RevokeToken { name, configured_hash } => {
+            return Ok(revoke_token(step, actor, name, configured_hash).map(|()| Response::Done));
+        }
+        Operation::LogDeposit { id, amount } => {
+            actor.log_action(step, AuditAction::Deposit { id, amount });
+            return Ok(Ok(Response::Done));
+        }
+        Operation::Approve { ids } => (ActionKind::Approve, ids),
+        Operation::Release { id } => (ActionKind::Release, vec![id]),
+        Operation::Queue(_) | Operation::Account(_) => {
+            unreachable!("split_credential unwraps these")
+        }
+    };
+    for id in &mut ids {
+        if step.working.ids.resolve_id(committed.history, id)? != IdState::Used {
+            return Ok(Err(match step.state().has_forgotten_ids() {
+                true => RequestError::create_forgotten_payments(),
+                false => AccessError::UnknownPayment(id.clone()).into(),
+            }));
+        }
+    }
+    let result = unblock_payments(step, batch_builder, actor, kind, &ids);
+    Ok(result.map(|()| Response::Done).map_err(RequestError::from))
+}
