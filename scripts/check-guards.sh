@@ -79,8 +79,8 @@ check_guard mirror-confirmation $mirror/primary.rs \
 check_guard mirror-scrub $mirror/primary/repair.rs 'files, CheckDepth::Contents' 'files, CheckDepth::Presence'
 check_guard mirror-file-digest $mirror/store.rs 'compute_file_digest(contents) == digest' 'true'
 check_guard lock $safety/endorsement.rs \
-    'Validation::Conflict(other) => objections.push((index, Some(*other))),' 'Validation::Conflict(_) => {}'
-check_guard abstention $safety/endorsement.rs 'self.abstains_on(batch.header().payer)' 'false'
+    'Some(Validation::Conflict(other)) => objections.push((index, Some(*other))),' 'Some(Validation::Conflict(_)) => {}'
+check_guard abstention $safety/endorsement.rs 'self.abstains_on(chain[0].header().payer)' 'false'
 check_guard stop-on-seal $safety/endorsement.rs '_ => return Validation::Sealed,' '_ => {}'
 check_guard complete-report $safety/report.rs '&& self.is_chain_on_ledger(payer)' ''
 check_guard seal-request $protocol/chain/seals.rs '!is_chain_sealed(step)' 'false'
@@ -103,8 +103,7 @@ check_guard ledger-cut $protocol/chain/ledger_cut.rs '> cut.get_index(payer)' '=
 check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(header)' '|| true'
 check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
 check_guard stored-remittances $protocol/feed/incoming/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
-check_guard checked-forwarding $protocol/aggregation/aggregator.rs \
-    'validate_batch(step, chain, &queued.batch),' 'Validation::Fresh,'
+check_guard checked-forwarding $protocol/aggregation/queue.rs 'validation.valid_count as u64' 'batches.len() as u64'
 check_guard inherited-ids $protocol/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'
 check_guard certified-ids $protocol/payments/id_registry.rs \

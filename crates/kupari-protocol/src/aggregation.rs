@@ -5,6 +5,7 @@ pub(crate) mod endorser;
 pub(crate) mod handler;
 pub(crate) mod lock_completer;
 pub(crate) mod message;
+mod queue;
 pub(crate) mod ranking;
 pub(crate) mod relay;
 pub(crate) mod shares;

@@ -1,5 +1,6 @@
 //! Every payer's chain as this member knows it: the cut, the locks and the ledger's view.
 
+mod ancestors;
 pub(crate) mod apply;
 pub(crate) mod conflicts;
 pub(crate) mod evidence;

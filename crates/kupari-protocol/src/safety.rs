@@ -16,6 +16,7 @@
 //! its head and its locks. A seal drops locked skips and everything above them, so a payment is
 //! endorsed only once the skip of its session is at or below the head.
 
+mod chains;
 mod endorsement;
 mod locked_chain;
 mod released_headers;
@@ -30,7 +31,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::LedgerView;
 use kupari_types::{AccountId, Cut, Membership};
 
-pub(crate) use self::endorsement::{EndorsementPermit, Refusal, Validation};
+pub(crate) use self::chains::{are_ordered_chains, is_linked_chain, iter_chains};
+pub(crate) use self::endorsement::{ChainValidation, EndorsementPermit, Refusal, Validation};
 pub(crate) use self::locked_chain::LockedChain;
 pub(crate) use self::released_headers::ReleasedHeaders;
 pub(crate) use self::report::{ReportPermit, select_candidates};

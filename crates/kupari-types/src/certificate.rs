@@ -1,5 +1,7 @@
 //! Proofs that a quorum endorsed a header, or that the ledger executed it.
 
+mod ancestry;
+
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -31,15 +33,17 @@ pub struct Certificate {
     pub ledger_signature: Option<Signature>,
 }
 
-/// A header with the proof that it is in a certified bundle.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A header with the proof that it, or a descendant, is in a certified bundle.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedHeader {
     /// The header.
     pub header: Header,
     /// The certificate of its bundle.
     pub certificate: Arc<Certificate>,
-    /// The path from the header's digest to the certificate's root.
+    /// The path to the certificate's root from the last of `descendants`, or else from the header.
     pub proof: MerkleProof,
+    /// The later headers of the chain up to the one in the bundle, if the header itself is not in it.
+    pub descendants: Vec<Header>,
 }
 
 /// The latest certified header of a payer. It keeps the payer's signature, which a fraud proof
@@ -147,15 +151,6 @@ impl BorshDeserialize for Certificate {
     }
 }
 
-impl CertifiedHeader {
-    /// Checks the path to the certificate's root, and returns the header's digest.
-    fn check_inclusion(&self) -> Result<Digest, CertificateError> {
-        let digest = self.header.compute_digest();
-        let is_included = self.proof.verify(digest, &self.certificate.root);
-        is_included.then_some(digest).ok_or(CertificateError::NotInBundle)
-    }
-}
-
 impl Head {
     /// Returns the head for `batch`, the leaf at `leaf_index` of the certified `tree`.
     pub fn new(
@@ -168,6 +163,7 @@ impl Head {
             header: batch.header().clone(),
             certificate: certificate.clone(),
             proof: tree.create_proof(leaf_index),
+            descendants: Vec::new(),
         };
         Self { certified, signature: batch.signed().signature }
     }
@@ -194,7 +190,12 @@ impl Head {
         let message = Certificate::get_ledger_message(membership, &tree.root());
         let certificate =
             Arc::new(Certificate::from_ledger_signature(tree.root(), ledger_signer.sign(&message)));
-        let certified = CertifiedHeader { header, certificate, proof: tree.create_proof(0) };
+        let certified = CertifiedHeader {
+            header,
+            certificate,
+            proof: tree.create_proof(0),
+            descendants: Vec::new(),
+        };
         Self { certified, signature: NO_SIGNATURE }
     }
 
@@ -206,6 +207,7 @@ impl Head {
                 header: header.clone(),
                 certificate: self.certified.certificate.clone(),
                 proof: build_seal_tree(seal).create_proof(1),
+                descendants: Vec::new(),
             },
             signature: NO_SIGNATURE,
         })

@@ -92,6 +92,14 @@ impl CompactBatch {
         self.expand_after(&cut.get_tip(self.payer))
     }
 
+    /// Restores the batch, given its `parent`, which need not be valid.
+    pub fn expand_after_batch(&self, parent: &Batch) -> Batch {
+        let (header, digest) = (Some(parent.header()), parent.digest());
+        // The expansion reads no totals.
+        let totals = std::borrow::Cow::Owned(crate::Totals::default());
+        self.expand_after(&ChainTip { payer: self.payer, header, digest, totals })
+    }
+
     /// Restores the batch, given the `parent` that it was checked against.
     pub fn expand_after(&self, parent: &ChainTip<'_>) -> Batch {
         let create_header = |count, body| parent.create_header(count, self.totals_digest, body);

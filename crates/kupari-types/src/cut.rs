@@ -29,6 +29,8 @@ pub enum CutError {
     InvalidTotals(AccountId),
     #[error("head of payer {0} was executed by a seal, which replaces it")]
     SealedHead(AccountId),
+    #[error("head of payer {0} has the certificate of a descendant, which replaces it")]
+    AncestorHead(AccountId),
     #[error("head of payer {0}: {1}")]
     InvalidHead(AccountId, CertificateError),
 }
@@ -57,6 +59,9 @@ impl CutEntry {
         }
         if self.head.is_from_ledger() && !header.is_seal() {
             return Err(CutError::SealedHead(header.payer));
+        }
+        if self.head.has_descendants() {
+            return Err(CutError::AncestorHead(header.payer));
         }
         verifier.verify_head(&self.head).map_err(|error| CutError::InvalidHead(header.payer, error))
     }

@@ -24,6 +24,9 @@ const MAX_RECEIPT_COUNT: usize = 32;
 /// entry in 16 bits, and the storage limits the size of an entry.
 const MAX_CHUNK_COUNT: usize = crate::MAX_BATCH_PAYMENTS / crate::payment::CHUNK_PAYMENTS;
 
+/// Replaces the count before a single receipt that has the certificate of a descendant.
+const UNGROUPED_MARKER: u8 = 0;
+
 /// One or more verified receipts with the same certificate and payee, in the order of the bundle.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReceiptGroup(Vec<Receipt>);
@@ -99,6 +102,8 @@ impl ReceiptGroup {
         let is_compatible = self.0.len() < MAX_RECEIPT_COUNT
             && chunk_count <= MAX_CHUNK_COUNT
             && last.payee == receipt.payee
+            && last.certified.descendants.is_empty()
+            && receipt.certified.descendants.is_empty()
             && last.certified.proof.leaf_index < receipt.certified.proof.leaf_index
             && last.certified.certificate == receipt.certified.certificate;
         if is_compatible {
@@ -196,6 +201,9 @@ impl Codec {
 impl BorshSerialize for ReceiptGroup {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Receipt { certified, payee, .. } = &self.0[0];
+        if !certified.descendants.is_empty() {
+            return (UNGROUPED_MARKER, &self.0[0]).serialize(writer);
+        }
         (self.0.len() as u8, payee).serialize(writer)?;
         certified.certificate.write_signatures(writer)?;
         let mut codec = Codec::default();
@@ -209,7 +217,11 @@ impl BorshSerialize for ReceiptGroup {
 
 impl BorshDeserialize for ReceiptGroup {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (count, payee): (u8, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let count = u8::deserialize_reader(reader)?;
+        if count == UNGROUPED_MARKER {
+            return Receipt::deserialize_reader(reader).map(Self::new);
+        }
+        let payee = AccountId::deserialize_reader(reader)?;
         let certificate = Certificate::read_signatures(Digest::default(), reader)?;
         if usize::from(count) > MAX_RECEIPT_COUNT {
             return Err(create_decode_error("a receipt group has too many receipts"));
@@ -221,7 +233,12 @@ impl BorshDeserialize for ReceiptGroup {
         let (root, proofs) = read_multiproof(leaves, reader)?;
         let certificate = Arc::new(Certificate { root, ..certificate });
         let complete_receipt = |((header, signature, chunks, remittances), proof)| {
-            let certified = CertifiedHeader { header, certificate: certificate.clone(), proof };
+            let certified = CertifiedHeader {
+                header,
+                certificate: certificate.clone(),
+                proof,
+                descendants: Vec::new(),
+            };
             Receipt { certified, signature, payee, chunks, remittances }
         };
         Ok(Self(receipts.into_iter().zip(proofs).map(complete_receipt).collect()))

@@ -10,7 +10,7 @@ use crate::{AccountId, Digest, Domain, MAX_MEMBER_COUNT, Membership, PaymentList
 /// The sum of all of one payer's payments to each member, followed by the sum of its withdrawals.
 ///
 /// The encoding is one LEB128 integer per payee, so an unused pair costs one byte.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Totals(Vec<[u8; 8]>);
 
 impl Totals {

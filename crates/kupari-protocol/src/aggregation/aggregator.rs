@@ -8,7 +8,7 @@ mod suspects;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
@@ -16,11 +16,13 @@ use kupari_types::{AccountId, Batch, Certificate, Digest, FairShare, MemberSet, 
 
 use self::round::BundleRound;
 use self::suspects::Suspects;
+use super::queue::SubmissionQueue;
 use super::ranking::Ranking;
 use super::relay::Relay;
 use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
+use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::{Validation, validate_batch};
 use crate::chain::verified::VerifiedCertificate;
@@ -30,7 +32,6 @@ use crate::step::invalid::{InvalidData, check_payees};
 
 /// Rounds stay open after a later one starts, because late endorsements can still complete them.
 const MAX_OPEN_ROUNDS: usize = 4;
-const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -41,19 +42,13 @@ pub(crate) const BUNDLE_BYTE_LIMITS: ShareLimits = ShareLimits {
     spare_per_second: 2 << 20,
 };
 
-struct Submission {
-    batch: Arc<Batch>,
-    received_ms: u64,
-    /// Whether the batch came from its payer, and has not been passed to another aggregator.
-    may_forward: bool,
-}
-
 pub(crate) struct Aggregator {
     /// The submissions of this step, with their senders.
     unverified: Vec<(AccountId, Arc<Batch>)>,
-    /// At most one batch per payer, with a verified signature.
-    queue: BTreeMap<AccountId, Submission>,
-    /// The cut version at which every queued batch was found to be behind.
+    queue: SubmissionQueue,
+    /// The waiting batches that came from their payers, and have not been passed to another aggregator.
+    unforwarded: BTreeSet<Digest>,
+    /// The chain version at which every queued batch was found to be behind.
     stalled_at_version: Option<u64>,
     rounds: Vec<BundleRound>,
     /// Each stays until the member's copy of its broadcast arrives, in the next step.
@@ -81,7 +76,8 @@ impl Aggregator {
         let member_count = step.membership.registry.account_count();
         Self {
             unverified: Vec::new(),
-            queue: BTreeMap::new(),
+            queue: SubmissionQueue::default(),
+            unforwarded: BTreeSet::new(),
             stalled_at_version: None,
             rounds: Vec::new(),
             own_certificates: Vec::new(),
@@ -110,7 +106,7 @@ impl Aggregator {
         match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
             Validation::Conflict(other) => chain.check_double_spend(step, &other, batch.signed()),
-            Validation::Behind if from != step.member => {
+            Validation::Behind if from != step.member && !self.has_parent(&batch) => {
                 note_deferred_batch(step, chain, &batch);
                 chain.fetch_queue.push(from, FetchReason::Unknown)
             }
@@ -120,14 +116,19 @@ impl Aggregator {
             step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
-        let queued = self.queue.get(&payer);
-        if queued.is_none_or(|queued| queued.batch.digest() != batch.digest()) {
+        if !self.queue.is_waiting(&batch) {
             self.unverified.push((from, batch));
         }
         if self.unverified.len() >= MAX_UNVERIFIED_COUNT {
             self.verify_submissions(step, chain);
         }
         Ok(())
+    }
+
+    /// Returns whether the parent of `batch` has been submitted too.
+    fn has_parent(&self, batch: &Batch) -> bool {
+        self.queue.has_parent(batch)
+            || self.unverified.iter().any(|(_, other)| *other.digest() == batch.header().previous)
     }
 
     /// Queues the submissions whose signatures are valid. One batch verification takes a third of
@@ -155,16 +156,11 @@ impl Aggregator {
         from: AccountId,
         batch: Arc<Batch>,
     ) {
-        let payer = batch.header().payer;
-        if let Some(queued) = self.queue.get(&payer).map(|queued| queued.batch.clone()) {
-            chain.check_double_spend(step, queued.signed(), batch.signed());
-            // Only the payer may replace its queued batch.
-            if queued.digest() == batch.digest() || from != payer && !step.is_applied(&queued) {
-                return;
-            }
+        let own_digest = (from == batch.header().payer).then_some(*batch.digest());
+        if !self.queue.insert_batch(step, chain, from, batch) {
+            return;
         }
-        let (received_ms, may_forward) = (step.now_ms(), from == payer);
-        self.queue.insert(payer, Submission { batch, received_ms, may_forward });
+        self.unforwarded.extend(own_digest);
         self.last_arrival_ms = step.now_ms();
         self.stalled_at_version = None;
     }
@@ -217,8 +213,12 @@ impl Aggregator {
         self.verify_submissions(step, chain);
         self.expire_rounds(step, pacemaker, relay);
         self.launch_deadline_ms.take_if(|_| self.queue.is_empty());
+        if self.unforwarded.len() > MAX_BUNDLE_BATCHES {
+            let waiting = self.queue.iter_waiting().map(|(batch, _)| *batch.digest());
+            self.unforwarded = waiting.filter(|digest| self.unforwarded.contains(digest)).collect();
+        }
         if !self.queue.is_empty()
-            && self.stalled_at_version != Some(step.cut_version())
+            && self.stalled_at_version != Some(step.chain_version())
             && chain.get_endorsement_blocker(step).is_none()
             && !step.is_backlogged()
             // The member's own certificate is not applied yet.
@@ -254,20 +254,18 @@ impl Aggregator {
         {
             return false;
         }
-        self.queue.retain(|_, queued| !step.is_applied(&queued.batch));
-        for queued in self.queue.values_mut() {
-            // A batch that is ahead of the cut is unchecked, and could get this member banned.
-            if queued.may_forward
-                && matches!(
-                    validate_batch(step, chain, &queued.batch),
-                    Validation::Fresh | Validation::Known
-                )
-            {
-                queued.may_forward = false;
-                step.send(target, AggregationMessage::Submit(queued.batch.clone()));
+        // A batch that is ahead of the cut is unchecked, and could get this member banned.
+        if !self.unforwarded.is_empty() {
+            for ready in self.queue.list_ready_chains(step, chain) {
+                for batch in ready.batches {
+                    if self.unforwarded.remove(batch.digest()) {
+                        step.send(target, AggregationMessage::Submit(batch));
+                    }
+                }
             }
         }
-        let oldest_ms = self.queue.values().map(|queued| queued.received_ms).min();
+        let waiting = self.queue.iter_waiting().filter(|(batch, _)| !step.is_applied(batch));
+        let oldest_ms = waiting.map(|(_, received_ms)| received_ms).min();
         oldest_ms.is_none_or(|time_ms| !step.poll_deadline(time_ms + pacemaker.get_timeout_ms()))
     }
 
@@ -317,7 +315,7 @@ impl Aggregator {
             self.failed_round_count += 1;
             // One slow round must not let members that never endorse have payers isolated.
             let mut is_repeated = self.failed_round_count > 1;
-            for batch in &round.bundle.batches {
+            for batch in round.bundle.iter_chains().map(|batches| &batches[0]) {
                 let late_digest = &mut self.late_batch_digests[batch.header().payer.index()];
                 is_repeated |= late_digest.replace(*batch.digest()) == Some(*batch.digest());
             }
@@ -326,21 +324,19 @@ impl Aggregator {
                 .filter(|&(member, _)| is_repeated || relay.is_recent_signer(member));
             round.suspected_payers =
                 self.suspects.isolate_payers(step, pacemaker, objections.collect());
-            let own_batch = round
-                .bundle
-                .find_batch(step.member)
-                .filter(|_| is_repeated && round.bundle.batches.len() > 1);
-            self.isolated_own_digest =
-                own_batch.map(|batch| *batch.digest()).or(self.isolated_own_digest);
-            let batches = match round.is_refused || !round.suspected_payers.is_empty() {
-                true => round.bundle.batches.clone(),
-                false => Vec::from_iter(own_batch.cloned()),
-            };
-            for batch in batches {
-                let submission =
-                    Submission { batch, received_ms: step.now_ms(), may_forward: false };
-                self.queue.entry(submission.batch.header().payer).or_insert(submission);
+            let mut own_batches = round.bundle.find_chain(step.member);
+            if !is_repeated || own_batches.len() == round.bundle.batches.len() {
+                own_batches = &[];
             }
+            self.isolated_own_digest =
+                own_batches.first().map(|batch| *batch.digest()).or(self.isolated_own_digest);
+            self.queue.requeue_batches(
+                match round.is_refused || !round.suspected_payers.is_empty() {
+                    true => &round.bundle.batches,
+                    false => own_batches,
+                },
+            );
+            self.queue.forget_sent(&round.bundle.batches);
         }
     }
 
@@ -353,7 +349,8 @@ impl Aggregator {
         if self.rounds.iter().any(|round| round.blocks_until_ms.is_some()) {
             return None;
         }
-        let launch_ms = pacemaker.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
+        let launch_ms =
+            pacemaker.get_launch_time_ms(self.queue.iter_waiting().count(), self.last_arrival_ms);
         let deadline_ms =
             *self.launch_deadline_ms.get_or_insert(pacemaker.get_launch_deadline_ms());
         if !step.poll_deadline(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
@@ -369,14 +366,15 @@ impl Aggregator {
         None
     }
 
-    /// Returns whether the queued batch of `payer` is bundled apart.
-    fn is_isolated(&self, step: &Step, chain: &Chain, payer: AccountId) -> bool {
+    /// Returns whether the queued `batch` is bundled apart.
+    fn is_isolated(&self, step: &Step, chain: &Chain, batch: &Batch) -> bool {
+        let payer = batch.header().payer;
         // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
         step.now_ms() < self.isolated_until_ms[payer.index()]
             || self.suspects.is_isolated(payer, step.now_ms())
-            || self.isolated_own_digest == Some(*self.queue[&payer].batch.digest())
+            || self.isolated_own_digest == Some(*batch.digest())
             || step.state().has_evidence_against(payer)
-            || chain.conflicts.is_suspect(self.queue[&payer].batch.header(), step.now_ms())
+            || chain.conflicts.is_suspect(batch.header(), step.now_ms())
     }
 
     fn start_isolated_round(
@@ -385,7 +383,7 @@ impl Aggregator {
         chain: &Chain,
         pacemaker: &Pacemaker,
     ) -> Option<Arc<Bundle>> {
-        if self.queue.keys().any(|&payer| self.is_isolated(step, chain, payer))
+        if self.queue.iter_waiting().any(|(batch, _)| self.is_isolated(step, chain, batch))
             && step.poll_deadline(self.next_isolated_bundle_ms)
         {
             self.next_isolated_bundle_ms = step.schedule(pacemaker.get_timeout_ms());
@@ -407,41 +405,45 @@ impl Aggregator {
         is_isolated: bool,
         limit: usize,
     ) -> Vec<Arc<Batch>> {
-        let mut ready = Vec::new();
-        self.queue.retain(|&payer, queued| match validate_batch(step, chain, &queued.batch) {
-            Validation::Fresh | Validation::Known if !step.is_applied(&queued.batch) => {
-                ready.push((queued.received_ms, payer));
-                true
-            }
-            Validation::Behind => step.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
-            _ => false,
-        });
+        let mut ready = self.queue.list_ready_chains(step, chain);
         if ready.is_empty() {
-            self.stalled_at_version = Some(step.cut_version());
+            self.stalled_at_version = Some(step.chain_version());
         }
-        ready.retain(|&(_, payer)| self.is_isolated(step, chain, payer) == is_isolated);
-        ready.sort_unstable_by_key(|&(received_ms, payer)| {
-            (is_isolated && payer != step.member, received_ms, payer)
+        ready.retain(|ready| {
+            ready.batches.iter().any(|batch| self.is_isolated(step, chain, batch)) == is_isolated
+        });
+        ready.sort_unstable_by_key(|ready| {
+            let payer = ready.batches[0].header().payer;
+            (is_isolated && payer != step.member, ready.received_ms, payer)
         });
         let (mut batches, mut byte_count, mut retry_ms) = (Vec::new(), 0, u64::MAX);
-        for (_, payer) in ready {
-            let batch_bytes = self.queue[&payer].batch.estimate_size();
-            if batches.len() == limit || byte_count + batch_bytes > MAX_BUNDLE_BYTES {
-                continue;
+        for ready in ready {
+            if batches.len() >= limit {
+                break;
             }
-            if self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64) {
+            for batch in ready.batches {
+                let (payer, batch_bytes) = (batch.header().payer, batch.estimate_size());
+                if batches.len() == MAX_BUNDLE_BATCHES
+                    || byte_count + batch_bytes > MAX_BUNDLE_BYTES
+                {
+                    break;
+                }
+                if !self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64) {
+                    retry_ms =
+                        retry_ms.min(self.bundle_bytes.get_ready_ms(payer, batch_bytes as u64));
+                    break;
+                }
                 byte_count += batch_bytes;
-                batches.extend(self.queue.remove(&payer).map(|queued| queued.batch));
-            } else {
-                retry_ms = retry_ms.min(self.bundle_bytes.get_ready_ms(payer, batch_bytes as u64));
+                batches.push(batch);
             }
         }
+        self.queue.mark_sent(step, &batches);
         if batches.is_empty() && !is_isolated && retry_ms != u64::MAX {
             // Otherwise every step would validate the waiting batches again.
             let delay_ms = (retry_ms - step.now_ms()).min(pacemaker.get_interval_ms());
             self.next_bundle_ms = step.schedule(delay_ms.max(1));
         }
-        batches.sort_unstable_by_key(|batch| batch.header().payer);
+        batches.sort_by_key(|batch| batch.header().payer);
         batches
     }
 

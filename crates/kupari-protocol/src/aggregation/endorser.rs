@@ -14,8 +14,9 @@ use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::chain::verified::{VerifiedCertificate, verify_certificate};
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
+use crate::safety::{are_ordered_chains, iter_chains};
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
+use crate::step::invalid::{InvalidData, check_payees};
 
 const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
 const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
@@ -95,7 +96,9 @@ impl Endorser {
     ) -> Result<(), InvalidData> {
         let batches = &bundle.batches;
         let byte_count = bundle.estimate_size();
-        check_payer_order(step, batches.iter().map(|batch| batch.header().payer))?;
+        if !are_ordered_chains(&step.membership, batches) {
+            return Err(InvalidData("bundle is not in order of payer and index"));
+        }
         if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
             return Err(InvalidData("bundle is empty or too large"));
         }
@@ -252,16 +255,16 @@ impl HeldBundle {
         let Progress::Waiting { reached_count, fetch_ms } = &mut self.progress else {
             return false;
         };
-        let unreached = self.bundle.batches[*reached_count..].iter();
-        *reached_count +=
-            unreached.take_while(|batch| !is_ahead_of_cut(step, chain, batch)).count();
+        let unreached = iter_chains(&self.bundle.batches[*reached_count..]);
+        let reached = unreached.take_while(|batches| !is_ahead_of_cut(step, chain, batches));
+        *reached_count += reached.map(<[_]>::len).sum::<usize>();
         if *reached_count == self.bundle.batches.len() {
             return true;
         }
         if self.deferral_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some() {
             let ahead =
-                self.bundle.batches.iter().filter(|batch| is_ahead_of_cut(step, chain, batch));
-            let payers = ahead.map(|batch| batch.header().payer).collect();
+                self.bundle.iter_chains().filter(|batches| is_ahead_of_cut(step, chain, batches));
+            let payers = ahead.map(|batches| batches[0].header().payer).collect();
             step.send(
                 self.aggregator,
                 AggregationMessage::Defer { root: self.tree.root(), payers },
@@ -281,15 +284,15 @@ impl HeldBundle {
     }
 
     fn list_heads(&self) -> Vec<(AccountId, u64)> {
-        let headers = self.bundle.batches.iter().map(|batch| batch.header());
+        let headers = self.bundle.iter_chains().filter_map(<[_]>::last).map(|batch| batch.header());
         headers.map(|header| (header.payer, header.index)).collect()
     }
 
     fn count_new_batches(&self, step: &Step) -> u64 {
         let is_new = |batch: &&Arc<Batch>| {
-            !step.is_applied(batch) && step.state().get_lock(batch.header().payer).is_none()
+            batch.header().index > step.state().get_locked_index(batch.header().payer)
         };
-        self.bundle.batches.iter().filter(is_new).count() as u64
+        self.bundle.iter_chains().filter_map(<[_]>::last).filter(is_new).count() as u64
     }
 
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.

@@ -134,7 +134,7 @@ impl Aggregation {
         // Byzantine members can keep certifying their own batches through the next aggregator. Their short
         // rounds would shrink the timeouts, and their signers would pass for honest ones.
         let has_honest_payer = bundle.find_batch(step.member).is_some()
-            || bundle.batches.len() > step.membership.committee.fault_tolerance();
+            || bundle.iter_chains().count() > step.membership.committee.fault_tolerance();
         let sets_pace = sets_turn && (is_selected || has_honest_payer || aggregator == step.member);
         tracing::trace!(
             aggregator = aggregator.0,

@@ -35,8 +35,8 @@ const MAX_VERIFICATION_WAIT_MS: u64 = 1_000;
 pub(crate) struct CutSync {
     pub requests: RequestScheduler,
     pub early_bundles: EarlyBundles,
-    /// The cut version that no early bundle had been reached at.
-    checked_cut_version: u64,
+    /// The chain version that no early bundle had been reached at.
+    checked_chain_version: u64,
     /// The heads at the previous gossip. A peer that lacks one of these has really missed it,
     /// rather than having it in transit.
     aged_heads: Vec<(AccountId, u64)>,
@@ -60,12 +60,13 @@ impl CutSync {
 
     /// Applies one early bundle that the cut has reached. Returns `None` if there is none.
     pub fn apply_early_bundle(&mut self, step: &mut Step, chain: &mut Chain) -> Option<CutChange> {
-        if self.checked_cut_version == step.cut_version() {
+        if self.checked_chain_version == step.chain_version() {
             return None;
         }
-        let reached = self.early_bundles.pop_reached(|batch| is_ahead_of_cut(step, chain, batch));
+        let reached =
+            self.early_bundles.pop_reached(|batches| is_ahead_of_cut(step, chain, batches));
         let Some(EarlyBundle { aggregator, bundle, certificate }) = reached else {
-            self.checked_cut_version = step.cut_version();
+            self.checked_chain_version = step.chain_version();
             return None;
         };
         if bundle.batches.iter().all(|batch| step.is_applied(batch)) {

@@ -9,7 +9,9 @@ use kupari_types::{Head, SignedHeader};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Paced, Verification};
-use crate::formats::limits::{BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits};
+use crate::formats::limits::{
+    BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, WINDOW_HEADER_BYTES,
+};
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::message::FAILURE_LOG_BYTES;
 use crate::scheduler::Class::{Control, Repair};
@@ -64,7 +66,7 @@ impl MessageLimits for CatchUpMessage {
             // Dropped unless asked for. One signature is checked per sender and recovery.
             Self::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
             // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
-            Self::AuditHead(_) => (0, Paced),
+            Self::AuditHead(_) => (WINDOW_HEADER_BYTES, Paced),
         };
         Bound::new(variable_bytes, work)
     }

@@ -12,6 +12,7 @@ use kupari_types::{
     AccountId, Batch, Cut, CutEntry, Head, Header, MemberSet, MerkleTree, PaymentList,
 };
 
+use super::ancestors::{add_locked_batches, list_locked_ancestors};
 use super::ledger_cut::{is_later_view, observe_view};
 use super::recent::AppliedBatch;
 use crate::chain::Chain;
@@ -56,14 +57,16 @@ pub(crate) fn apply_bundle(
     certificate: &VerifiedCertificate,
 ) -> Result<CutChange, InvalidData> {
     let (state, voter) = (step.state(), chain.get_voter(step));
-    let get_funded_lock = |batch: &Arc<Batch>| {
+    let get_funded_lock = |(depth, batch): (usize, &Arc<Batch>)| {
         let header = batch.header();
-        let lock = state.get_lock(header.payer).filter(|lock| lock.digest() == batch.digest());
+        let lock = state.get_locked_chain(header.payer).batches.get(depth);
         let is_funded = header.outflow <= state.get_outflow_limit(header.payer);
+        let lock = lock.filter(|lock| lock.digest() == batch.digest());
         lock.filter(|_| is_funded && is_safe_from_release(&voter, header)).cloned()
     };
+    let locks = bundle.iter_chains().flat_map(|batches| batches.iter().enumerate());
     // The usual case: the member endorsed this bundle, so its siblings have the batches already.
-    if let Some(locks) = bundle.batches.iter().map(get_funded_lock).collect::<Option<Vec<_>>>() {
+    if let Some(locks) = locks.map(get_funded_lock).collect::<Option<Vec<_>>>() {
         let payers = locks.iter().map(|lock| lock.header().payer).collect();
         let heads = Head::create_all(&locks, certificate, tree);
         let record = ChainRecord::CertifyLocks {
@@ -86,22 +89,14 @@ pub(crate) fn apply_bundle(
     apply_heads(step, chain, Vec::new(), batches.collect(), None)
 }
 
-/// Applies a prefix of a locked chain, whose last header is that of `head`.
-pub(crate) fn apply_locks(
+/// Applies `lock`, whose header is that of `head`, and the locks below it.
+pub(crate) fn apply_lock(
     step: &mut Step,
     chain: &mut Chain,
-    locks: &[Arc<Batch>],
+    lock: Arc<Batch>,
     head: Verified<Arc<Head>>,
 ) -> Result<CutChange, InvalidData> {
-    let Some((last, ancestors)) = locks.split_last() else { return Ok(CutChange::default()) };
-    let head = head.into_inner();
-    if ancestors.is_empty() || head.is_from_ledger() {
-        return apply_heads(step, chain, Vec::new(), vec![(last.clone(), head)], None);
-    }
-    // The certificate certifies the ancestors too, but is no receipt for them.
-    let tip = step.state().cut().get_tip(last.header().payer);
-    let totals = Arc::new(tip.append_checked(locks.iter().map(Arc::as_ref)).totals().clone());
-    apply_heads(step, chain, vec![CutEntry { head, totals }], Vec::new(), None)
+    apply_heads(step, chain, Vec::new(), vec![(lock, head.into_inner())], None)
 }
 
 /// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
@@ -150,9 +145,8 @@ fn apply_heads(
     batches.retain(|(_, head)| is_unknown(step, head) && !head.is_from_ledger());
     // A certificate does not cover the payer's signature, which a checkpoint needs.
     let is_locked = |batch: &Batch| {
-        step.state()
-            .get_lock(batch.header().payer)
-            .is_some_and(|lock| lock.signed() == batch.signed())
+        let locks = &step.state().get_locked_chain(batch.header().payer).batches;
+        locks.iter().any(|lock| lock.signed() == batch.signed())
     };
     let unlocked =
         batches.iter().map(|(batch, _)| batch.as_ref()).filter(|batch| !is_locked(batch));
@@ -163,6 +157,7 @@ fn apply_heads(
     entries.retain(|entry| !chain.check_entry(step, &mut change, entry));
     batches.retain(|(_, head)| !chain.check_conflicting_head(step, &mut change, head));
     entries.retain(|entry| !skips_awaited_seal(step, chain, entry.head.header()));
+    add_locked_batches(step, &mut entries, &mut batches);
 
     let with_view =
         ledger_update.filter(|update| is_later_view(step, &update.view)).and_then(|update| {
@@ -221,9 +216,14 @@ fn select_solvent(
             let limit = view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
             cut.get_outflow(payer) <= limit.max(voter.cut.get_outflow(payer))
         };
+        // A checkpoint has room only for heads with a certificate of their own.
+        let has_own_certificate =
+            |payer: AccountId| cut.get_head(payer).is_some_and(|head| !head.has_descendants());
         let count = entries.len() + batches.len();
         entries.retain(|entry| is_solvent(entry.payer()));
-        batches.retain(|(batch, _)| is_solvent(batch.header().payer));
+        batches.retain(|(batch, _)| {
+            is_solvent(batch.header().payer) && has_own_certificate(batch.header().payer)
+        });
         if count == entries.len() + batches.len() {
             return Some(Selection { entries, batches, cut });
         }
@@ -271,8 +271,10 @@ pub(super) fn record_advance(
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) {
     change.merged_payers.extend(entries.iter().map(CutEntry::payer));
-    let mut applied: Vec<_> =
-        entries.iter().filter_map(|entry| find_executed_lock(step, &entry.head)).collect();
+    let seals = entries.iter().filter(|entry| entry.head.header().is_seal());
+    let executed_locks = seals.flat_map(|seal| list_locked_ancestors(step, &seal.head));
+    let mut applied =
+        Vec::from_iter(executed_locks.map(|(batch, head)| AppliedBatch { batch, head }));
     let batch_payers = batches.iter().map(|(batch, _)| batch.header().payer);
     let payers = MemberSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
     let locks = payers.iter().flat_map(|payer| &step.state().get_locked_chain(payer).batches);
@@ -282,13 +284,6 @@ pub(super) fn record_advance(
     keep_released_locks(step, locks, &batches.iter().map(|(batch, _)| *batch.digest()).collect());
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
     change.incoming_batches.extend(publish_applied(step, chain, applied));
-}
-
-/// Returns the lock that `head` has executed, if it is a seal.
-fn find_executed_lock(step: &Step, head: &Head) -> Option<AppliedBatch> {
-    let chain = step.state().get_locked_chain(head.header().payer);
-    let batch = chain.find_prefix(&head.header().previous)?.last()?.clone();
-    Some(AppliedBatch { head: head.certify_previous(batch.header())?.into(), batch })
 }
 
 /// Adds `batches`, which were just applied in this order, to the recent ones. Returns those that pay the member.

@@ -89,7 +89,7 @@ impl FetchQueue {
 
 /// Notes that the member cannot endorse `batch` yet. If it has the parent, it lacks a block or funds.
 pub(crate) fn note_deferred_batch(step: &mut Step, chain: &mut Chain, batch: &Batch) {
-    if batch.header().index.saturating_sub(1) == step.state().cut().get_index(batch.header().payer)
+    if batch.header().index.saturating_sub(1) <= step.state().get_locked_index(batch.header().payer)
     {
         chain.fetch_queue.request_view(step.now.monotonic_ms);
     }

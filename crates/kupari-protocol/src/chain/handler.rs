@@ -4,7 +4,7 @@ use kupari_types::{AccountId, CertifiedHeader, Head};
 
 use super::Chain;
 use super::message::ChainMessage;
-use crate::chain::apply::{CutChange, apply_locks};
+use crate::chain::apply::{CutChange, apply_lock};
 use crate::chain::fetch_queue::FetchReason;
 use crate::chain::named_blocks::handle_block_request;
 use crate::chain::verified::verify_header;
@@ -66,13 +66,11 @@ fn handle_certified(
         return Err(InvalidData("header of an unknown payer"));
     }
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
-    if let Some(locks) =
-        locked_chain.find_prefix(&certified.header.compute_digest()).map(<[_]>::to_vec)
-        && let Some(last) = locks.last()
+    if let Some(lock) = locked_chain.batches.iter().find(|lock| *lock.header() == certified.header)
     {
-        let head = Arc::new(Head { certified, signature: last.signed().signature });
+        let head = Arc::new(Head { certified, signature: lock.signed().signature });
         let head = verify_header(&mut chain.verifier, head)?;
-        change = apply_locks(step, chain, &locks, head)?;
+        change = apply_lock(step, chain, lock.clone(), head)?;
     }
     if index <= step.state().cut().get_index(payer) {
         step.send(peer, ChainMessage::Announce(vec![(payer, index)]));

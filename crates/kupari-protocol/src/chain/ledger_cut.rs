@@ -5,11 +5,10 @@
 //! and refuse its certified payments for good. So the member observes a block only once its own
 //! cut covers the accepted one. The merge is solvent, for the same reason as a checkpoint is.
 
-use std::sync::Arc;
-
 use kupari_types::ledger::{LedgerUpdate, LedgerView};
 use kupari_types::{AccountId, CutEntry};
 
+use super::ancestors::add_locked_batches;
 use super::apply::record_advance;
 use crate::Effect;
 use crate::chain::Chain;
@@ -79,13 +78,7 @@ fn merge_entries(
     mut entries: Vec<CutEntry>,
 ) {
     entries.retain(|entry| !chain.check_entry(step, change, entry));
-    // A head that certifies a lock is applied as a batch, which its payees may have to fetch.
     let mut batches = Vec::new();
-    entries.retain(|CutEntry { head, .. }| {
-        let lock = step.state().get_lock(head.header().payer);
-        let lock = lock.filter(|lock| lock.header() == head.header());
-        batches.extend(lock.map(|lock| (Arc::clone(lock), head.clone())));
-        lock.is_none()
-    });
+    add_locked_batches(step, &mut entries, &mut batches);
     record_advance(step, chain, change, entries, batches);
 }

@@ -7,7 +7,7 @@ use kupari_types::{AccountId, CertifiedHeader};
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Verification};
 use crate::formats::limits::{
-    Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
+    Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS, WINDOW_HEADER_BYTES,
 };
 use crate::scheduler::Class::Control;
 use crate::scheduler::Traffic;
@@ -56,7 +56,7 @@ impl MessageLimits for ChainMessage {
         let list_bytes = LIST_ITEM_BYTES * member_count;
         let (variable_bytes, work) = match self {
             // One pairing each. Certified bundles that are ahead of the cut are kept up to 8 MiB.
-            Self::Certified(_) => (0, Verification { base_cost_us: 0 }),
+            Self::Certified(_) => (WINDOW_HEADER_BYTES, Verification { base_cost_us: 0 }),
             // Each replaces the sender's previous one.
             Self::Announce(_) => (list_bytes, Linear),
             // The answer has a fixed size, and counts once per sender and query.

@@ -18,7 +18,8 @@ define_tagged_enum! {
     pub(crate) enum ChainRecord {
         /// Locks batches that extend their payers' locked chains.
         Lock(Vec<LoggedBatch>) = 5,
-        /// Applies the locks on `payers`, which are the whole certified bundle.
+        /// Applies the next lock on each of `payers`, which repeats a payer for each lock. They are the whole
+        /// certified bundle.
         CertifyLocks {
             certificate: Arc<Certificate>,
             payers: Vec<AccountId>,

@@ -6,7 +6,7 @@ use kupari_types::{AccountId, Batch, Head, Header};
 
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-pub(crate) use crate::safety::{Refusal, Validation};
+pub(crate) use crate::safety::{ChainValidation, Refusal, Validation};
 use crate::step::Step;
 use crate::step::gate::Action;
 
@@ -16,11 +16,22 @@ thread_local! {
     pub(crate) static VALIDATED_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
-/// Decides whether an aggregator bundles `batch`.
-pub(crate) fn validate_batch(step: &Step, chain: &Chain, batch: &Batch) -> Validation {
+/// Decides whether an aggregator bundles `batch`, on top of the head or of locked ancestors.
+pub(crate) fn validate_batch(step: &Step, chain: &Chain, batch: &Arc<Batch>) -> Validation {
     #[cfg(test)]
     VALIDATED_COUNT.set(VALIDATED_COUNT.get() + 1);
     chain.get_voter(step).validate_submission(batch, |header| find_applied(chain, header))
+}
+
+/// Decides how many of `batches`, which are consecutive ones of one payer, an aggregator bundles.
+pub(crate) fn validate_chain(
+    step: &Step,
+    chain: &Chain,
+    batches: &[Arc<Batch>],
+) -> ChainValidation {
+    #[cfg(test)]
+    VALIDATED_COUNT.set(VALIDATED_COUNT.get() + batches.len());
+    chain.get_voter(step).validate_submissions(batches, |header| find_applied(chain, header))
 }
 
 /// Locks `batches`, and endorses their bundle once the locks are committed.
@@ -53,11 +64,10 @@ pub(crate) fn endorse_bundle(
     Ok(())
 }
 
-/// Returns, in constant time, whether an endorser would find `batch` [`Validation::Behind`]. Its
-/// payer must be a member.
-pub(crate) fn is_ahead_of_cut(step: &Step, chain: &Chain, batch: &Batch) -> bool {
-    !step.is_applied(batch)
-        && chain.get_voter(step).validate_new_header(batch) == Validation::Behind
+/// Returns, without reading payments, whether an endorser would find one of `batches` [`Validation::Behind`].
+/// They are consecutive batches of one member.
+pub(crate) fn is_ahead_of_cut(step: &Step, chain: &Chain, batches: &[Arc<Batch>]) -> bool {
+    chain.get_voter(step).is_chain_ahead(batches)
 }
 
 fn find_applied<'a>(chain: &'a Chain, header: &Header) -> Option<&'a Head> {

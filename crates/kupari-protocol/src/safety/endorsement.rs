@@ -13,6 +13,7 @@ use kupari_types::{
 };
 
 use super::Voter;
+use super::chains::{are_ordered_chains, iter_chains};
 
 /// What the member may do with a batch whose signature is yet to be checked.
 #[derive(Debug, PartialEq)]
@@ -34,12 +35,23 @@ pub(crate) enum Validation {
     Invalid,
 }
 
+/// What the member may do with consecutive batches of one payer.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct ChainValidation {
+    /// The length of the prefix that is [`Validation::Known`].
+    pub known_count: usize,
+    /// The length of the prefix that is [`Validation::Known`] or [`Validation::Fresh`].
+    pub valid_count: usize,
+    /// The result for the batch after that prefix, if there is one.
+    pub obstacle: Option<Validation>,
+}
+
 /// Why the member does not endorse a bundle.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Refusal {
     /// The bundle may become endorsable.
     Behind,
-    /// The indexes of the refused batches, each with the header that it conflicts with, if any.
+    /// The index of each payer's first refused batch, with the header that it conflicts with, if any.
     Objections(Vec<(usize, Option<SignedHeader>)>),
     InvalidBatch,
     InvalidSignature,
@@ -73,11 +85,7 @@ impl<'a> Voter<'a> {
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
         verify_signatures: impl FnOnce(&[Arc<Batch>]) -> bool,
     ) -> Result<EndorsementPermit, Refusal> {
-        if !self
-            .membership
-            .registry
-            .are_ordered_accounts(batches.iter().map(|batch| batch.header().payer))
-        {
+        if !are_ordered_chains(self.membership, batches) {
             return Err(Refusal::InvalidBatch);
         }
         if batches.iter().any(|batch| self.awaits_audit(batch.header().payer)) {
@@ -85,23 +93,28 @@ impl<'a> Voter<'a> {
         }
         let (mut new_locks, mut objections) = (Vec::new(), Vec::new());
         let mut is_behind = self.get_blocker().is_some();
-        for (index, batch) in batches.iter().enumerate() {
-            match self.validate_batch(batch, &find_applied) {
-                Validation::Invalid => return Err(Refusal::InvalidBatch),
-                Validation::Conflict(other) => objections.push((index, Some(*other))),
-                _ if self.abstains_on(batch.header().payer) => objections.push((index, None)),
-                Validation::Stale | Validation::Sealed => {
-                    objections.push((index, None));
+        let mut first_index = 0;
+        for chain in iter_chains(batches) {
+            let ChainValidation { known_count, valid_count, obstacle } =
+                self.validate_chain(chain, &find_applied);
+            let index = first_index + valid_count;
+            match obstacle {
+                Some(Validation::Invalid) => return Err(Refusal::InvalidBatch),
+                Some(Validation::Conflict(other)) => objections.push((index, Some(*other))),
+                _ if self.abstains_on(chain[0].header().payer) => {
+                    objections.push((first_index, None))
                 }
-                Validation::Behind => is_behind = true,
-                Validation::Fresh => new_locks.push(batch.clone()),
-                Validation::Known => {}
+                Some(Validation::Stale | Validation::Sealed) => objections.push((index, None)),
+                Some(_) => is_behind = true,
+                None => new_locks.extend_from_slice(&chain[known_count..]),
             }
+            first_index += chain.len();
         }
         let obsolete = batches.iter().enumerate().filter(|(_, batch)| {
             self.has_obsolete_layout(batch.header()) && new_locks.contains(batch)
         });
-        let layout_objections = Vec::from_iter(obsolete.map(|(index, _)| (index, None)));
+        let mut layout_objections = Vec::from_iter(obsolete.map(|(index, _)| (index, None)));
+        layout_objections.dedup_by_key(|(index, _)| batches[*index].header().payer);
         if !objections.is_empty() {
             Err(Refusal::Objections(objections))
         } else if is_behind {
@@ -136,7 +149,7 @@ impl<'a> Voter<'a> {
 
     /// Returns the entries of `sorted_layout_limits` for the payers that `permit` locks for the first time.
     pub fn list_new_layout_limits(&self, permit: &EndorsementPermit) -> Vec<(AccountId, u64)> {
-        let headers = permit.new_locks.iter().map(|batch| batch.header());
+        let headers = iter_chains(&permit.new_locks).map(|chain| chain[0].header());
         // A sorted batch may have been certified before the upgrade, and its successor signed.
         let get_limit =
             |header: &Header| header.index.saturating_add(has_sorted_layout(header).into());
@@ -146,62 +159,124 @@ impl<'a> Voter<'a> {
             .collect()
     }
 
-    /// Decides whether an aggregator bundles `batch`. It takes only the successor of a head, whose
-    /// certificate every member can apply at once.
+    /// Decides whether an aggregator bundles `batch`, if it extends the head or the locks.
     pub fn validate_submission(
         &self,
-        batch: &Batch,
+        batch: &Arc<Batch>,
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
     ) -> Validation {
-        let Header { payer, index, .. } = *batch.header();
-        if self.membership.registry.contains(payer) && index > self.cut.get_index(payer) + 1 {
-            return Validation::Behind;
-        }
-        match self.validate_batch(batch, find_applied) {
-            Validation::Fresh if self.has_obsolete_layout(batch.header()) => Validation::Stale,
-            validation => validation,
+        match self.validate_submissions(std::slice::from_ref(batch), find_applied) {
+            ChainValidation { obstacle: Some(obstacle), .. } => obstacle,
+            ChainValidation { known_count: 0, .. } => Validation::Fresh,
+            _ => Validation::Known,
         }
     }
 
-    /// Validates `batch` as a member that does not abstain would.
-    pub fn validate_batch(
+    /// Decides how much of `chain` an aggregator bundles.
+    pub fn validate_submissions(
         &self,
-        batch: &Batch,
+        chain: &[Arc<Batch>],
         find_applied: impl Fn(&Header) -> Option<&'a Head>,
-    ) -> Validation {
-        let header = batch.header();
-        if !self.membership.registry.contains(header.payer) {
-            return Validation::Invalid;
+    ) -> ChainValidation {
+        let validation = self.validate_chain(chain, find_applied);
+        let fresh = &chain[validation.known_count..validation.valid_count];
+        match fresh.iter().position(|batch| self.has_obsolete_layout(batch.header())) {
+            Some(offset) => ChainValidation {
+                valid_count: validation.known_count + offset,
+                obstacle: Some(Validation::Stale),
+                ..validation
+            },
+            None => validation,
         }
-        if header.index <= self.cut.get_index(header.payer) {
-            return self.validate_applied_header(header, find_applied);
-        }
-        let locks = &self.locks[header.payer.index()].batches;
-        let validation = self.validate_new_header(batch);
-        let has_valid_contents = match validation {
-            Validation::Fresh => {
-                let tip = self.cut.get_tip(header.payer);
-                tip.append_checked(locks.iter().map(Arc::as_ref)).check_extension(batch).is_ok()
-            }
-            // The digest covers only the header. An aggregator that took other payments for the
-            // locked ones would send them to members without the lock, and be banned by them.
-            Validation::Known => locks
-                .iter()
-                .any(|lock| lock.digest() == batch.digest() && lock.payments() == batch.payments()),
-            _ => true,
-        };
-        if has_valid_contents { validation } else { Validation::Invalid }
     }
 
-    /// Validates a `batch` above the head of a member, without reading its payments.
-    pub fn validate_new_header(&self, batch: &Batch) -> Validation {
+    /// Validates one payer's consecutive batches as a member that does not abstain would.
+    fn validate_chain(
+        &self,
+        chain: &[Arc<Batch>],
+        find_applied: impl Fn(&Header) -> Option<&'a Head>,
+    ) -> ChainValidation {
+        let mut result = ChainValidation::default();
+        let Some(payer) = chain.first().map(|batch| batch.header().payer) else { return result };
+        if !self.membership.registry.contains(payer) {
+            return ChainValidation { obstacle: Some(Validation::Invalid), ..result };
+        }
+        let (locks, mut tip) = (&self.locks[payer.index()].batches, None);
+        for batch in chain {
+            let is_applied = batch.header().index <= self.cut.get_index(payer);
+            let validation = match is_applied {
+                true => self.validate_applied_header(batch.header(), &find_applied),
+                false => {
+                    self.validate_new_header(&chain[result.known_count..result.valid_count], batch)
+                }
+            };
+            let has_valid_contents = match validation {
+                Validation::Fresh => {
+                    let parent = tip.take().unwrap_or_else(|| {
+                        self.cut.get_tip(payer).append_checked(locks.iter().map(Arc::as_ref))
+                    });
+                    tip = parent.check_extension(batch).ok();
+                    tip.is_some()
+                }
+                // The digest covers only the header. An aggregator that took other payments for the
+                // locked ones would send them to members without the lock, and be banned by them.
+                Validation::Known => {
+                    let is_lock = |lock: &Arc<Batch>| {
+                        lock.digest() == batch.digest() && lock.payments() == batch.payments()
+                    };
+                    result.known_count == result.valid_count
+                        && (is_applied || locks.iter().any(is_lock))
+                }
+                _ => return ChainValidation { obstacle: Some(validation), ..result },
+            };
+            if !has_valid_contents {
+                return ChainValidation { obstacle: Some(Validation::Invalid), ..result };
+            }
+            result.known_count += usize::from(validation == Validation::Known);
+            result.valid_count += 1;
+        }
+        result
+    }
+
+    /// Returns whether the first obstacle in `chain` is [`Validation::Behind`], without reading its payments.
+    /// Its batches are consecutive ones of a member.
+    pub fn is_chain_ahead(&self, chain: &[Arc<Batch>]) -> bool {
+        let mut known_count = 0;
+        for (offset, batch) in chain.iter().enumerate() {
+            let validation = match batch.header().index <= self.cut.get_index(batch.header().payer)
+            {
+                true if self.is_head_conflict(batch) => return false,
+                true => Validation::Known,
+                false => self.validate_new_header(&chain[known_count..offset], batch),
+            };
+            match validation {
+                Validation::Known => known_count = offset + 1,
+                Validation::Fresh => {}
+                obstacle => return obstacle == Validation::Behind,
+            }
+        }
+        false
+    }
+
+    fn is_head_conflict(&self, batch: &Batch) -> bool {
+        let Header { payer, index, .. } = *batch.header();
+        index == self.cut.get_index(payer) && batch.digest() != self.cut.get_head_digest(payer)
+    }
+
+    /// Validates a `batch` above the head of a member, without reading its payments. `fresh` extends the
+    /// locked chain, and is locked together with `batch`.
+    fn validate_new_header(&self, fresh: &[Arc<Batch>], batch: &Batch) -> Validation {
         let (header, payer) = (batch.header(), batch.header().payer);
         let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
         let depth = usize::try_from(header.index - self.cut.get_index(payer) - 1);
-        let Some((ancestors, rest)) = depth.ok().and_then(|at| chain.batches.split_at_checked(at))
-        else {
+        let locks = Vec::from_iter(chain.batches.iter().chain(fresh).map(Arc::as_ref));
+        let Some((ancestors, rest)) = depth.ok().and_then(|at| locks.split_at_checked(at)) else {
             return Validation::Behind;
         };
+        // The first lock of a payer sets the limit for the sorted layout.
+        if has_sorted_layout(header) && !fresh.is_empty() {
+            return Validation::Behind;
+        }
         // The sender of a child of another head is honest if conflicting certificates exist.
         let parent = ancestors.last().map_or(self.cut.get_head_digest(payer), |lock| lock.digest());
         if *parent != header.previous {
@@ -261,8 +336,8 @@ fn has_sorted_layout(header: &Header) -> bool {
 }
 
 /// Returns whether `batch` may be locked above its uncertified `ancestors`.
-fn fits_window(ancestors: &[Arc<Batch>], batch: &Batch) -> bool {
-    let batches = ancestors.iter().map(Arc::as_ref).chain([batch]);
+fn fits_window(ancestors: &[&Batch], batch: &Batch) -> bool {
+    let batches = ancestors.iter().chain([&batch]);
     let payment_count: usize = batches.map(|batch| batch.payments().iter().len()).sum();
     let is_session_certified = !ancestors.iter().any(|ancestor| ancestor.header().is_skip());
     ancestors.len() < MAX_LOCKED_HEADERS

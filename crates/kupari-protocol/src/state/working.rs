@@ -3,6 +3,7 @@
 use kupari_types::Digest;
 
 use super::{HistorySink, MemberState, Record};
+use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
 use crate::history::HistoryRecord;
 use crate::payments::failure_backup::FailureKey;
@@ -17,11 +18,18 @@ pub(crate) struct WorkingState {
     pub ids: IdRegistry,
     pub failure_key: FailureKey,
     cut_version: u64,
+    lock_record_count: u64,
 }
 
 impl WorkingState {
     pub fn new(state: MemberState, ids: IdRegistry, member_secret: Digest) -> Self {
-        Self { state, ids, failure_key: FailureKey(member_secret), cut_version: 0 }
+        Self {
+            state,
+            ids,
+            failure_key: FailureKey(member_secret),
+            cut_version: 0,
+            lock_record_count: 0,
+        }
     }
 
     pub fn state(&self) -> &MemberState {
@@ -31,6 +39,11 @@ impl WorkingState {
     /// Increases whenever the cut or the ledger view changes.
     pub fn cut_version(&self) -> u64 {
         self.cut_version
+    }
+
+    /// Increases whenever the cut, the ledger view or a locked chain changes.
+    pub fn chain_version(&self) -> u64 {
+        self.cut_version + self.lock_record_count
     }
 
     /// Applies `record` at the Unix time `time_ms`, and passes it to `log_record` together with the
@@ -45,6 +58,7 @@ impl WorkingState {
         let mut has_event = matches!(record, Record::Feed(FeedRecord::Deliver(_)));
         self.cut_version +=
             u64::from(matches!(&record, Record::Chain(record) if record.changes_cut_or_view()));
+        self.lock_record_count += u64::from(matches!(&record, Record::Chain(ChainRecord::Lock(_))));
         let time_record =
             (self.state.time_ms() != time_ms).then(|| HistoryRecord::SetTime(time_ms).into());
         let (mut records, mut failed_ids) = (time_record.into_iter().chain([record]), Vec::new());

@@ -80,6 +80,10 @@ impl Step {
         self.working.state()
     }
 
+    pub fn chain_version(&self) -> u64 {
+        self.working.chain_version()
+    }
+
     pub fn cut_version(&self) -> u64 {
         self.working.cut_version()
     }

@@ -89,8 +89,10 @@ impl FraudProof {
             Self::ConflictingCertificates([left, right]) => {
                 // With different parents the endorsers are not provably at fault: a certificate
                 // releases the locks that conflict with it, and an honest member then endorses the
-                // certified header's descendants.
-                let are_siblings = left.header().previous == right.header().previous;
+                // certified header's descendants. For the same reason, both certificates must be the siblings' own.
+                let are_siblings = left.header().previous == right.header().previous
+                    && !left.has_descendants()
+                    && !right.has_descendants();
                 let endorsers = left.certified.certificate.signers.iter().filter(|&member| {
                     are_siblings && right.certified.certificate.signers.contains(member)
                 });

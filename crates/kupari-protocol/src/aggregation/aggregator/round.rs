@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Digest, MemberSet};
+use kupari_types::{AccountId, Batch, Digest, MemberSet};
 
 use crate::aggregation::shares::ShareCollector;
 use crate::chain::Chain;
@@ -84,8 +84,12 @@ impl BundleRound {
         }
         self.note_objection(from, objections.iter().map(|objection| objection.payer));
         for Objection { payer, conflict } in objections {
-            let batch =
-                self.bundle.find_batch(payer).ok_or(InvalidData("objection to no batch"))?;
+            let batches = self.bundle.find_chain(payer);
+            let is_conflicting = |batch: &&Arc<Batch>| {
+                conflict.as_ref().is_some_and(|other| other.header.conflicts_with(batch.header()))
+            };
+            let batch = batches.iter().find(is_conflicting).or(batches.first());
+            let batch = batch.ok_or(InvalidData("objection to no batch"))?;
             let count = self.objection_counts.entry(payer).or_default();
             *count += 1;
             let until_ms = &mut isolated_until_ms[payer.index()];

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{AccountId, Certificate, CompactBatch};
+use kupari_types::{AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -12,6 +12,7 @@ use super::shards::{ReceivedShard, ShardCollector};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
 use crate::aggregation::topology::Topology;
 use crate::chain::fetch_queue::{FetchQueue, FetchReason, URGENT_SPACING_MS};
+use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{AggregationMessage, Bundle, BundleNotice};
@@ -37,10 +38,10 @@ type CompactBundle = Vec<(u64, CompactBatch)>;
 
 enum Progress {
     Collecting(ShardCollector),
-    /// Decoded, but not expandable up to `cut_version`.
+    /// Decoded, but not expandable up to `chain_version`.
     Compact {
         batches: CompactBundle,
-        cut_version: Option<u64>,
+        chain_version: Option<u64>,
     },
     Fetching,
 }
@@ -72,29 +73,48 @@ pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
     encode(&batches.collect::<CompactBundle>())
 }
 
-/// Returns the payer and the index of each predecessor of `batches` that the cut lacks, or `None` if
-/// no valid bundle has these payers.
+/// Returns the payer and the index of each predecessor of `batches` that is neither in the cut, nor locked,
+/// nor among them. `None` if no valid bundle has these payers.
 fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(AccountId, u64)>> {
-    let (cut, membership) = (step.state().cut(), &step.membership);
-    let is_valid = batches.len() <= membership.registry.account_count()
-        && batches.iter().all(|(_, batch)| membership.registry.contains(batch.payer()));
-    let heads = batches.iter().map(|(index, batch)| (batch.payer(), index.saturating_sub(1)));
-    is_valid.then(|| heads.filter(|&(payer, index)| index > cut.get_index(payer)).collect())
+    let chains = batches.chunk_by(|left, right| left.1.payer() == right.1.payer());
+    let heads = chains.clone().map(|chain| (chain[0].1.payer(), chain[0].0.saturating_sub(1)));
+    let is_valid = batches.len() <= MAX_BUNDLE_BATCHES
+        && step.membership.registry.are_ordered_accounts(heads.clone().map(|(payer, _)| payer))
+        && chains.clone().all(|chain| chain.len() <= MAX_LOCKED_HEADERS);
+    is_valid.then(|| {
+        heads.filter(|&(payer, index)| index > step.state().get_locked_index(payer)).collect()
+    })
 }
 
-/// Restores `batches`, whose predecessors the cut must have. A wrong result matches no notice.
+/// Restores `batches`, whose predecessors the member must have. A wrong result matches no notice.
 fn expand_bundle(step: &Step, recent: &RecentBatches, batches: &CompactBundle) -> Option<Bundle> {
-    let cut = step.state().cut();
-    let expand_batch = |(index, batch): &(u64, CompactBatch)| {
-        if *index > cut.get_index(batch.payer()) {
-            return Some(Arc::new(batch.expand(cut)));
-        }
-        // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
-        // short message from standing for a large bundle, which would then be hashed.
-        let applied = &recent.get(batch.payer(), *index)?.batch;
-        (CompactBatch::new(applied) == *batch).then(|| applied.clone())
-    };
-    Some(Bundle { batches: batches.iter().map(expand_batch).collect::<Option<_>>()? })
+    let (state, mut expanded) = (step.state(), Vec::<Arc<Batch>>::with_capacity(batches.len()));
+    for (index, batch) in batches {
+        let (payer, cut) = (batch.payer(), state.cut());
+        let Some(depth) = index.saturating_sub(cut.get_index(payer)).checked_sub(1) else {
+            // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
+            // short message from standing for a large bundle, which would then be hashed.
+            let applied = &recent.get(payer, *index)?.batch;
+            expanded.push((CompactBatch::new(applied) == *batch).then(|| applied.clone())?);
+            continue;
+        };
+        let parent = match depth.checked_sub(1) {
+            None => None,
+            Some(offset) => {
+                Some(match expanded.last().filter(|last| last.header().payer == payer) {
+                    Some(last) => last,
+                    None => {
+                        state.get_locked_chain(payer).batches.get(usize::try_from(offset).ok()?)?
+                    }
+                })
+            }
+        };
+        expanded.push(Arc::new(match parent {
+            Some(parent) => batch.expand_after_batch(parent),
+            None => batch.expand(cut),
+        }));
+    }
+    Some(Bundle { batches: expanded })
 }
 
 fn get_slow_path_ms(notice: &BundleNotice) -> u64 {
@@ -142,7 +162,7 @@ impl Announced {
         {
             self.progress =
                 match collector.restore_payload().and_then(|payload| decode(&payload).ok()) {
-                    Some(batches) => Progress::Compact { batches, cut_version: None },
+                    Some(batches) => Progress::Compact { batches, chain_version: None },
                     None => Progress::Fetching,
                 };
             return true;
@@ -153,10 +173,10 @@ impl Announced {
     /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
     /// notice yet.
     pub(super) fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Bundle> {
-        let Progress::Compact { batches, cut_version, .. } = &mut self.progress else {
+        let Progress::Compact { batches, chain_version, .. } = &mut self.progress else {
             return None;
         };
-        if cut_version.replace(step.cut_version()) == Some(step.cut_version())
+        if chain_version.replace(step.chain_version()) == Some(step.chain_version())
             || !list_missing_heads(step, batches)?.is_empty()
         {
             return None;

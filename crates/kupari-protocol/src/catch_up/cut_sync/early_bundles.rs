@@ -48,10 +48,9 @@ impl EarlyBundles {
         }
     }
 
-    /// Removes the oldest bundle that has no batch for which `is_ahead` holds.
-    pub fn pop_reached(&mut self, is_ahead: impl Fn(&Batch) -> bool) -> Option<EarlyBundle> {
-        let is_reached =
-            |early: &EarlyBundle| !early.bundle.batches.iter().any(|batch| is_ahead(batch));
+    /// Removes the oldest bundle that has no chain for which `is_ahead` holds.
+    pub fn pop_reached(&mut self, is_ahead: impl Fn(&[Arc<Batch>]) -> bool) -> Option<EarlyBundle> {
+        let is_reached = |early: &EarlyBundle| !early.bundle.iter_chains().any(&is_ahead);
         let index = self.0.iter().position(|kept| is_reached(&kept.early))?;
         self.0.remove(index).map(|kept| kept.early)
     }

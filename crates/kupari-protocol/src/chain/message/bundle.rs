@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::encoding::decode_member_list;
+use kupari_types::encoding::decode_bounded_list;
 use kupari_types::{AccountId, Batch, Digest, Domain, MerkleTree, SignedHeader};
 
-/// Batches of different payers that are endorsed together.
+use crate::safety::iter_chains;
+
+/// The most batches in a bundle.
+pub(crate) const MAX_BUNDLE_BATCHES: usize = 4_096;
+
+/// Batches that are endorsed together.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bundle {
-    /// The batches, in increasing order of payer.
-    #[borsh(deserialize_with = "decode_member_list")]
+    /// The batches, in increasing order of payer. Those of one payer are consecutive ones of its chain.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_BUNDLE_BATCHES>")]
     pub batches: Vec<Arc<Batch>>,
 }
 
@@ -30,19 +35,30 @@ impl Bundle {
         self.batches.iter().map(|batch| batch.estimate_size()).sum()
     }
 
-    /// Returns the batch of `payer`.
+    /// Iterates over each payer's batches.
+    pub fn iter_chains(&self) -> impl Iterator<Item = &[Arc<Batch>]> + Clone {
+        iter_chains(&self.batches)
+    }
+
+    /// Returns the batches of `payer`.
+    pub fn find_chain(&self, payer: AccountId) -> &[Arc<Batch>] {
+        let start = self.batches.partition_point(|batch| batch.header().payer < payer);
+        let batches = &self.batches[start..];
+        &batches[..batches.partition_point(|batch| batch.header().payer == payer)]
+    }
+
+    /// Returns the first batch of `payer`.
     pub fn find_batch(&self, payer: AccountId) -> Option<&Arc<Batch>> {
-        let index = self.batches.binary_search_by_key(&payer, |batch| batch.header().payer).ok()?;
-        Some(&self.batches[index])
+        self.find_chain(payer).first()
     }
 }
 
-/// Why an endorser refuses one batch of a bundle.
+/// Why an endorser refuses one payer's batches in a bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Objection {
     /// The payer of the batch.
     pub payer: AccountId,
-    /// Another header that the payer signed at that index. Without one, the endorser's head is
+    /// Another header that the payer signed at one of their indexes. Without one, the endorser's head is
     /// past the batch or the payer's account is closing.
     pub conflict: Option<SignedHeader>,
 }

@@ -16,8 +16,8 @@ impl MemberState {
         heads: &[Arc<Head>],
         observer: &mut ChainObserver<'_>,
     ) {
-        let get_lock = |&payer| self.get_lock(payer).expect("the record names locks").clone();
-        let batches: Vec<Arc<Batch>> = payers.iter().map(get_lock).collect();
+        let get_locks = |run: &[AccountId]| &self.get_locked_chain(run[0]).batches[..run.len()];
+        let batches = Vec::from_iter(payers.chunk_by(PartialEq::eq).flat_map(get_locks).cloned());
         let heads = if heads.is_empty() {
             let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
             Head::create_all(&batches, certificate, &tree)

@@ -35,6 +35,11 @@ impl MemberState {
         self.chain.locks[payer.index()].batches.first()
     }
 
+    /// Returns the index of the last lock on `payer`, or else of its head.
+    pub(crate) fn get_locked_index(&self, payer: AccountId) -> u64 {
+        self.chain.cut.get_index(payer) + self.chain.locks[payer.index()].batches.len() as u64
+    }
+
     pub(crate) fn get_locked_chain(&self, payer: AccountId) -> &LockedChain {
         &self.chain.locks[payer.index()]
     }

@@ -1,0 +1,51 @@
+//! Finds the locks that a head certifies, when certificates arrive out of order or only for a descendant.
+//!
+//! Each such lock gets a head with the descendant's certificate. It is then applied like any other batch,
+//! so its payer and its payees get their receipts and events in order.
+
+use std::sync::Arc;
+
+use kupari_types::{Batch, CutEntry, Head};
+
+use crate::step::Step;
+
+pub(super) type CertifiedBatch = (Arc<Batch>, Arc<Head>);
+
+/// Returns the locks that are ancestors of the verified `head`, oldest first. Empty unless its parent is a lock.
+pub(super) fn list_locked_ancestors(step: &Step, head: &Arc<Head>) -> Vec<CertifiedBatch> {
+    let chain = step.state().get_locked_chain(head.header().payer);
+    let locks = chain.find_prefix(&head.header().previous).unwrap_or_default();
+    let mut ancestors = Vec::<CertifiedBatch>::new();
+    for lock in locks.iter().rev() {
+        let child = ancestors.last().map_or(head, |(_, child)| child);
+        let parent = (child.certify_previous(lock.header()))
+            .or_else(|| child.certify_parent(lock.header(), lock.signed().signature));
+        let Some(parent) = parent else { return Vec::new() };
+        ancestors.push((lock.clone(), parent.into()));
+    }
+    ancestors.reverse();
+    ancestors
+}
+
+/// Moves the `entries` whose heads are locks into `batches`, and precedes each payer's batches with their
+/// locked ancestors. Peers can then fetch those batches too.
+pub(super) fn add_locked_batches(
+    step: &Step,
+    entries: &mut Vec<CutEntry>,
+    batches: &mut Vec<CertifiedBatch>,
+) {
+    let mut locks = Vec::new();
+    entries.retain(|CutEntry { head, .. }| {
+        let mut chain = step.state().get_locked_chain(head.header().payer).batches.iter();
+        let lock = chain.find(|lock| lock.header() == head.header());
+        locks.extend(lock.map(|lock| (Arc::clone(lock), head.clone())));
+        lock.is_none()
+    });
+    let mut previous_payer = None;
+    for (batch, head) in locks.into_iter().chain(std::mem::take(batches)) {
+        if previous_payer.replace(head.header().payer) != Some(head.header().payer) {
+            batches.extend(list_locked_ancestors(step, &head));
+        }
+        batches.push((batch, head));
+    }
+}
