@@ -93,8 +93,8 @@ check_guard cut-solvency $protocol/chain/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
 check_guard quorum kupari-types/src/membership/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
-check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited.is_some()'
-check_guard skip-length $protocol/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'
+check_guard skip $safety/session.rs 'self.tip == Some(*parent)' 'self.tip == Some(*parent) || !self.inherited.is_empty()'
+check_guard skip-length $protocol/payer.rs '{ MAX_SKIPPED_SEQUENCES }' '{ 0 }'
 check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
 check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
 check_guard closing-reserve kupari-contract/src/account.rs \
@@ -102,7 +102,7 @@ check_guard closing-reserve kupari-contract/src/account.rs \
 check_guard ledger-cut $protocol/chain/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
 check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(header)' '|| true'
 check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
-check_guard stored-remittances $protocol/feed/incoming/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
+check_guard stored-remittances $protocol/feed/incoming/early.rs 'key.1 <= next_index' 'false'
 check_guard checked-forwarding $protocol/aggregation/queue.rs 'validation.valid_count as u64' 'batches.len() as u64'
 check_guard inherited-ids $protocol/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'

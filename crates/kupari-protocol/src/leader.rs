@@ -122,8 +122,7 @@ impl Leader {
     }
 
     pub fn iter_batched_payments(&self) -> impl Iterator<Item = &PaymentRequest> {
-        let pending = self.step.state().outbox().pending().into_iter();
-        pending.flat_map(|batch| &batch.payments).map(|(_, payment)| &payment.request)
+        self.step.state().outbox().iter_pending_payments().map(|(_, payment)| &payment.request)
     }
 
     pub fn set_session_tag(&mut self, session_tag: SessionTag) {

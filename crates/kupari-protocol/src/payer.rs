@@ -1,12 +1,16 @@
-//! Extends the member's own chain, one batch at a time.
+//! Extends the member's own chain, with a window of uncertified headers.
 //!
-//! Every new leader, and every leader after a seal, opens a [`Session`] with a skip. A header that
-//! the member signed and then forgot can only be at the index of the skip of its recovery. That skip
-//! uses up the largest batch's worth of sequence numbers, so no later header overlaps the forgotten
-//! one. After a failover without recovery nothing signed is forgotten, and the skip uses none.
+//! Every new leader, and every leader after a seal, opens a [`Session`] with a skip. The headers that
+//! the member signed and then forgot start at the index of the skip of its recovery, or above it. That skip
+//! uses up the sequence numbers of a full window, so no later header overlaps a forgotten one. After a
+//! failover without recovery nothing signed is forgotten. The skip then uses none, and goes on top of the
+//! inherited headers, for which the window keeps one slot free.
 //!
-//! A seal may drop a certified skip and execute the forgotten header instead. So that header is void,
+//! A seal may drop a certified skip and execute the forgotten headers instead. So those are void,
 //! and the recovery ends, only once a header above the skip is certified.
+//!
+//! A pending payment can neither be cancelled nor expire. So the window grows only while a quorum answers
+//! in time, and during an outage later payments stay in the queue.
 //!
 //! # Why the chain reveals a rollback
 //!
@@ -18,7 +22,7 @@ mod submission;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, MAX_BATCH_PAYMENTS, SignedHeader};
+use kupari_types::{Batch, Header, MAX_SKIPPED_SEQUENCES, SignedHeader};
 use rand::RngExt;
 
 use self::submission::Submitter;
@@ -29,7 +33,7 @@ use crate::chain::record::ChainRecord;
 use crate::chain::seals::is_chain_sealed;
 use crate::failover::SessionTag;
 use crate::message::FeedMessage;
-use crate::payments::batch_builder::{BatchBuilder, record_batch};
+use crate::payments::batch_builder::{BatchBuilder, get_tip, record_batch};
 use crate::payments::record::PaymentsRecord;
 use crate::safety::Session;
 use crate::state::Recovery;
@@ -38,8 +42,8 @@ use crate::step::gate::Action;
 
 #[derive(Default)]
 pub(crate) struct Payer {
-    /// The index of the pending header that waits at the gate.
-    signing_index: Option<u64>,
+    /// The last pending header, while it waits at the gate. The next one is built once it is signed.
+    signing: Option<Header>,
     pub submitter: Submitter,
     session: Session,
     pub session_tag: SessionTag,
@@ -47,7 +51,7 @@ pub(crate) struct Payer {
 
 impl Payer {
     pub fn new(step: &Step) -> Self {
-        let inherited = step.state().outbox().pending().map(|pending| &pending.header);
+        let inherited = step.state().outbox().pending().iter().map(|pending| &pending.header);
         Self { session: Session::new(inherited), ..Self::default() }
     }
 
@@ -55,10 +59,10 @@ impl Payer {
     pub fn has_open_session(&self, step: &Step) -> bool {
         let state = step.state();
         let head_digest = state.cut().get_head_digest(step.member);
-        self.session.is_open(head_digest, state.outbox().pending().is_some())
+        self.session.is_open(head_digest, !state.outbox().pending().is_empty())
     }
 
-    /// Sends out the pending batch, whose signature the gate has released.
+    /// Sends out a pending batch, whose signature the gate has released.
     pub fn handle_signed(
         &mut self,
         step: &mut Step,
@@ -68,12 +72,12 @@ impl Payer {
         signed: SignedHeader,
     ) {
         let pending = step.state().outbox().pending();
-        let Some(pending) = pending.filter(|pending| pending.header == signed.header) else {
+        let Some(pending) = pending.iter().find(|pending| pending.header == signed.header) else {
             return;
         };
         let (list, remittances) = batch_builder.take_parts(pending);
         let index = signed.header.index;
-        self.signing_index = None;
+        self.signing.take_if(|header| *header == signed.header);
         self.submitter.submit_batch(step, pacemaker, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
             if step.membership.registry.contains(payee) {
@@ -93,17 +97,17 @@ impl Payer {
         if step.state().recovery() == Some(Recovery::Locks) {
             return;
         }
-        let head_index = step.state().cut().get_index(step.member);
-        self.signing_index.take_if(|index| *index <= head_index);
+        let last_pending = step.state().outbox().pending().last().map(|pending| &pending.header);
+        self.signing.take_if(|header| last_pending != Some(header));
         self.submitter.advance(step, chain, pacemaker, ranking);
-        let outstanding = self.submitter.get_batches();
-        if let Some(batch) = outstanding.first() {
-            // The watcher submits locks, so the seal then executes the batch.
-            if is_chain_sealed(step) && step.state().get_lock(step.member).is_none() {
-                step.record(ChainRecord::create_lock([batch.clone()]));
-            }
-        } else if self.signing_index.is_none() {
-            self.start_batch(step, chain, pacemaker, batch_builder, ranking);
+        if is_chain_sealed(step) {
+            self.lock_outstanding_batches(step);
+        }
+        if self.signing.is_none() && self.submitter.get_batches().is_empty() {
+            self.resume_chain(step, pacemaker, ranking);
+        }
+        if self.signing.is_none() && self.has_room(step, chain, pacemaker) {
+            self.extend_chain(step, chain, pacemaker, batch_builder);
         }
         self.submitter.finish_step();
         if !is_account_active(step) {
@@ -123,44 +127,92 @@ impl Payer {
             }
             step.record(ChainRecord::FinishRecovery);
         }
-        batch_builder.build_batch(step, &chain.named_blocks);
+        batch_builder.build_batch(step, &chain.named_blocks, self.submitter.get_batches());
     }
 
-    fn start_batch(
+    /// The watcher submits locks, so the seal then executes these batches.
+    fn lock_outstanding_batches(&self, step: &mut Step) {
+        let locks = &step.state().get_locked_chain(step.member).batches;
+        let unlocked = self.submitter.get_batches().strip_prefix(locks.as_slice());
+        if let Some(batches) = unlocked.filter(|batches| !batches.is_empty()) {
+            step.record(ChainRecord::create_lock(batches.iter().cloned()));
+        }
+    }
+
+    /// Sends the locked or pending headers that this leader has not built.
+    fn resume_chain(&mut self, step: &mut Step, pacemaker: &Pacemaker, ranking: &Ranking) {
+        let state = step.state();
+        let locks = &state.get_locked_chain(step.member).batches;
+        let common_count = state.count_locked_pending_batches();
+        if locks.len() == common_count {
+            return self.sign_pending_headers(step, 0);
+        }
+        // Headers that are signed already come first: they may hold enough locks to block any other.
+        let locks = locks.clone();
+        if state.outbox().pending().len() > common_count {
+            step.record(PaymentsRecord::RequeueUnlockedBatches);
+        }
+        self.session = Session::default();
+        for lock in locks {
+            self.submitter.submit_batch(step, pacemaker, ranking, lock);
+        }
+    }
+
+    /// Passes the pending headers after the first `signed_count` to the gate.
+    fn sign_pending_headers(&mut self, step: &mut Step, signed_count: usize) {
+        let unsigned = step.state().outbox().pending()[signed_count..].iter();
+        for header in Vec::from_iter(unsigned.map(|pending| pending.header.clone())) {
+            let permit = self.session.permit_header(&header);
+            step.after_commit(Action::Sign(
+                permit.expect("the header is inherited or in the session"),
+            ));
+            self.signing = Some(header);
+        }
+    }
+
+    /// Returns whether a header may follow the outstanding ones.
+    fn has_room(&self, step: &Step, chain: &Chain, pacemaker: &Pacemaker) -> bool {
+        let (state, outstanding) = (step.state(), self.submitter.get_batches());
+        if !is_account_active(step) || is_chain_sealed(step) {
+            return false;
+        }
+        let Some(last) = outstanding.last() else { return true };
+        let pending = state.outbox().pending();
+        if state.recovery().is_some()
+            || pending.last().is_none_or(|pending| pending.header != *last.header())
+        {
+            return false;
+        }
+        if !self.session.can_continue(last.digest()) {
+            return pending.len() < step.tuning.max_pending_batches;
+        }
+        let age_ms = self.submitter.get_outstanding(step.now_ms()).map_or(0, |(_, age_ms)| age_ms);
+        // A seal drops everything above a skip, so no member endorses payments above an uncertified one.
+        !last.header().is_skip()
+            && pending.len() + 1 < step.tuning.max_pending_batches
+            && age_ms < pacemaker.get_timeout_ms()
+            && !self.submitter.is_stalled()
+            && step.has_quorum_connected()
+            && chain.get_endorsement_blocker(step).is_none()
+    }
+
+    fn extend_chain(
         &mut self,
         step: &mut Step,
         chain: &Chain,
         pacemaker: &Pacemaker,
         batch_builder: &mut BatchBuilder,
-        ranking: &Ranking,
     ) {
-        let (state, member) = (step.state(), step.member);
-        let pending_header = state.outbox().pending().map(|pending| pending.header.clone());
-        // A header that is signed already comes first: it may hold enough locks to block any other.
-        if let Some(lock) = state.get_lock(member).cloned()
-            && pending_header.as_ref() != Some(lock.header())
-        {
-            if pending_header.is_some() {
-                step.record(PaymentsRecord::RequeueBatch);
-            }
-            self.session = Session::default();
-            return self.submitter.submit_batch(step, pacemaker, ranking, lock);
+        let outstanding = self.submitter.get_batches();
+        let signed_count = outstanding.len();
+        let head_digest = step.state().cut().get_head_digest(step.member);
+        if self.session.can_continue(outstanding.last().map_or(head_digest, |last| last.digest())) {
+            self.continue_session(step, chain, pacemaker, batch_builder);
+        } else {
+            build_skip(step, chain, outstanding, &self.session_tag);
+            batch_builder.reset();
         }
-        if pending_header.is_none() && is_account_active(step) && !is_chain_sealed(step) {
-            if self.session.can_continue(state.cut().get_head_digest(member)) {
-                self.continue_session(step, chain, pacemaker, batch_builder);
-            } else {
-                build_skip(step, chain, &self.session_tag);
-                batch_builder.reset();
-            }
-        }
-        if let Some(pending) = step.state().outbox().pending() {
-            let permit = self.session.permit_header(&pending.header);
-            self.signing_index = Some(pending.header.index);
-            step.after_commit(Action::Sign(
-                permit.expect("the header is inherited or in the session"),
-            ));
-        }
+        self.sign_pending_headers(step, signed_count);
     }
 
     /// Batches payments, or else builds an empty header if the chain needs one.
@@ -174,7 +226,7 @@ impl Payer {
         if step.state().recovery().is_some() {
             let head = step.state().cut().get_head(step.member).map(|head| head.header());
             if head.is_some_and(|header| header.is_skip() && header.sequence_count > 0) {
-                return build_empty_header(step, chain);
+                return build_empty_header(step, chain, &[]);
             }
             step.record(ChainRecord::FinishRecovery);
         }
@@ -182,9 +234,11 @@ impl Payer {
         if is_idle || !self.submitter.is_batch_due(step, pacemaker) {
             return;
         }
-        if !batch_builder.build_batch(step, &chain.named_blocks) && is_header_required(step, chain)
+        let ancestors = self.submitter.get_batches();
+        if !batch_builder.build_batch(step, &chain.named_blocks, ancestors)
+            && is_header_required(step, chain)
         {
-            build_empty_header(step, chain);
+            build_empty_header(step, chain, ancestors);
         }
     }
 }
@@ -196,22 +250,24 @@ fn is_account_active(step: &Step) -> bool {
 /// Returns whether the chain must still reflect a change to the queue, or end an abstention.
 fn is_header_required(step: &Step, chain: &Chain) -> bool {
     let state = step.state();
+    let pending_height = state.outbox().pending().last().map(|pending| pending.header.block_height);
     state.outbox().has_unanchored_change()
-        || state.cut().get_block_height(step.member) < chain.named_blocks.get_target_height()
+        || pending_height.unwrap_or(state.cut().get_block_height(step.member))
+            < chain.named_blocks.get_target_height()
 }
 
-fn build_skip(step: &mut Step, chain: &Chain, session_tag: &SessionTag) {
+fn build_skip(step: &mut Step, chain: &Chain, ancestors: &[Arc<Batch>], session_tag: &SessionTag) {
     let nonce = session_tag.tag_nonce(step.rng.random());
     let state = step.state();
     // Only a skip can start a chain or follow a seal.
     let may_have_forgotten = state.recovery().is_some()
         && state.cut().get_head(step.member).is_some_and(|head| !head.header().is_seal());
-    let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u32 } else { 0 };
-    let header = state.cut().create_skip_header(step.member, sequence_count, nonce);
+    let sequence_count = if may_have_forgotten { MAX_SKIPPED_SEQUENCES } else { 0 };
+    let header = get_tip(step, ancestors).create_skip_header(sequence_count, nonce);
     record_batch(step, &chain.named_blocks, header, [0; 16], Vec::new());
 }
 
-fn build_empty_header(step: &mut Step, chain: &Chain) {
-    let header = step.state().cut().get_tip(step.member).create_empty_header();
+fn build_empty_header(step: &mut Step, chain: &Chain, ancestors: &[Arc<Batch>]) {
+    let header = get_tip(step, ancestors).create_empty_header();
     record_batch(step, &chain.named_blocks, header, [0; 16], Vec::new());
 }

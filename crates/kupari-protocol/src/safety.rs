@@ -36,7 +36,7 @@ pub(crate) use self::endorsement::{ChainValidation, EndorsementPermit, Refusal, 
 pub(crate) use self::locked_chain::LockedChain;
 pub(crate) use self::released_headers::ReleasedHeaders;
 pub(crate) use self::report::{ReportPermit, select_candidates};
-pub(crate) use self::session::{HeaderPermit, Session};
+pub(crate) use self::session::{AncestorPermit, HeaderPermit, Session};
 
 /// The `view_age_ms` of a member without a bound on the ledger's height. Such a view is stale.
 pub(crate) const UNKNOWN_VIEW_AGE_MS: u64 = u64::MAX;

@@ -19,6 +19,8 @@ pub struct Tuning {
     pub recent_bytes: usize,
     /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`].
     pub max_batch_payments: usize,
+    /// The most uncertified headers of this member, at most [`kupari_types::MAX_LOCKED_HEADERS`].
+    pub max_pending_batches: usize,
     /// The number of queued payments beyond which new ones are turned away.
     pub max_queued_payments: usize,
     /// How long an accepted payment may wait to share a disk sync with other records.
@@ -54,6 +56,7 @@ impl Default for Tuning {
             feed_checkpoint_bytes: 256 << 10,
             recent_bytes: 4 << 20,
             max_batch_payments: MAX_BATCH_PAYMENTS,
+            max_pending_batches: 1,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
             bundle_interval_us_per_member: 667,

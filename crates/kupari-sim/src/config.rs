@@ -1,7 +1,7 @@
 //! Everything that a seed decides before a run starts.
 
 use kupari_protocol::Tuning;
-use kupari_types::Parameters;
+use kupari_types::{MAX_LOCKED_HEADERS, Parameters};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -84,6 +84,7 @@ fn choose_tuning(rng: &mut SimulationRng) -> Tuning {
         // A short ban lets a Byzantine member deliver much more invalid data.
         ban_ms: choose(rng, &[20, default.ban_ms]),
         max_direct_bytes: choose(rng, &[0, 1_000, default.max_direct_bytes]),
+        max_pending_batches: choose(rng, &[1, 3, MAX_LOCKED_HEADERS, MAX_LOCKED_HEADERS]),
         ..default
     }
 }

@@ -27,7 +27,8 @@ const MAX_CHUNK_COUNT: usize = crate::MAX_BATCH_PAYMENTS / crate::payment::CHUNK
 /// Replaces the count before a single receipt that has the certificate of a descendant.
 const UNGROUPED_MARKER: u8 = 0;
 
-/// One or more verified receipts with the same certificate and payee, in the order of the bundle.
+/// One or more verified receipts with the same certificate and payee, in the order of the bundle. Readers find one by
+/// its payer, so a group has at most one of each.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReceiptGroup(Vec<Receipt>);
 
@@ -102,6 +103,7 @@ impl ReceiptGroup {
         let is_compatible = self.0.len() < MAX_RECEIPT_COUNT
             && chunk_count <= MAX_CHUNK_COUNT
             && last.payee == receipt.payee
+            && last.payer() < receipt.payer()
             && last.certified.descendants.is_empty()
             && receipt.certified.descendants.is_empty()
             && last.certified.proof.leaf_index < receipt.certified.proof.leaf_index

@@ -10,7 +10,7 @@ use kupari_types::{Head, SignedHeader};
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Paced, Verification};
 use crate::formats::limits::{
-    BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, WINDOW_HEADER_BYTES,
+    Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, WINDOW_BYTES, WINDOW_HEADER_BYTES,
 };
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::message::FAILURE_LOG_BYTES;
@@ -63,8 +63,8 @@ impl MessageLimits for CatchUpMessage {
             Self::CutRequest(_) | Self::LockQuery { .. } | Self::Audit(_) => (list_bytes, Paced),
             // Dropped unless asked for. Each header is checked once, and the sender pays for unusable ones.
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
-            // Dropped unless asked for. One signature is checked per sender and recovery.
-            Self::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
+            // Dropped unless asked for. One window of signatures is checked per sender and recovery.
+            Self::LockReport(_) => (WINDOW_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
             // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
             Self::AuditHead(_) => (WINDOW_HEADER_BYTES, Paced),
         };

@@ -7,27 +7,29 @@
 //!
 //! A report counts once the cut has reached its heads. Only what the reporter held at some time after
 //! the query matters, so heads that it reports later do not raise that target: they may advance faster
-//! than the member follows. The member's own chain is the exception, because the reported lock must
+//! than the member follows. The member's own chain is the exception, because the reported locks must
 //! follow its head. That chain advances only by the few headers that the member signed before.
 //! Another payer's head also counts as reached once the member has refused it for good, as it does with a
 //! seal that omits a payment of its cut. It endorses nothing on that branch. The same holds for an
 //! [`unfunded`] head.
 //!
-//! A forgotten header that others have locked is finished before the next skip, which would
+//! The forgotten headers that others have locked are finished before the next skip, which would
 //! otherwise split the locks and need a seal.
 //!
 //! A restored pending batch may be from a log entry that was never committed, and a later leader may
 //! have cancelled its payments. Only a lock proves that it was signed, so without one it is requeued.
 //! If it was signed all the same, it is a forgotten header.
 
+mod own_batches;
 pub(super) mod unfunded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, Digest, MemberSet};
+use kupari_types::{AccountId, Batch, MemberSet};
 use rand::RngExt;
 
+use self::own_batches::{OwnBatches, record_forgotten_range};
 use crate::api::Restart;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
@@ -36,7 +38,6 @@ use crate::chain::record::ChainRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};
 use crate::payments::failure_backup::{FailureBackup, find_copy_for_recovery, recover_failed_ids};
-use crate::payments::record::PaymentsRecord;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -50,8 +51,8 @@ const QUERY_TIMEOUT_MS: u64 = 2_000;
 struct PendingReport {
     /// The reported heads that the cut has not reached, in payer order.
     heads: Vec<(AccountId, u64)>,
-    /// A batch of this member, whose signature is unverified.
-    lock: Option<Arc<Batch>>,
+    /// Batches of this member, whose signatures are unverified.
+    locks: Vec<Arc<Batch>>,
 }
 
 pub(crate) struct LockRecovery {
@@ -65,9 +66,7 @@ pub(crate) struct LockRecovery {
     query_ms: Vec<u64>,
     next_query_ms: u64,
     finish_ms: Option<u64>,
-    /// The member's own forgotten headers, with their reporters. It adopts the most reported one,
-    /// which is the likeliest to reach a quorum.
-    own_batches: BTreeMap<Digest, (MemberSet, Arc<Batch>)>,
+    own_batches: OwnBatches,
 }
 
 impl LockRecovery {
@@ -81,7 +80,7 @@ impl LockRecovery {
             query_ms: vec![0; step.membership.registry.account_count()],
             next_query_ms: 0,
             finish_ms: None,
-            own_batches: BTreeMap::new(),
+            own_batches: OwnBatches::default(),
         }
     }
 
@@ -102,9 +101,9 @@ impl LockRecovery {
             return Ok(());
         }
         report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, *copy))?;
-        let (mut heads, lock) = (report.later_heads, report.lock);
+        let (mut heads, locks) = (report.later_heads, report.locks);
         handle_announcement(step, chain, from, heads.clone())?;
-        if lock.as_ref().is_some_and(|batch| batch.header().payer != step.member) {
+        if locks.iter().any(|batch| batch.header().payer != step.member) {
             return Err(InvalidData("reported lock is of another payer"));
         }
         // The later report may also be the lower one, if its sender has been rolled back since.
@@ -114,7 +113,7 @@ impl LockRecovery {
                 *index = position.map_or(0, |position| earlier.heads[position].1.min(*index));
             }
         }
-        self.count_report(step, chain, from, PendingReport { heads, lock })
+        self.count_report(step, chain, from, PendingReport { heads, locks })
     }
 
     /// Counts `report` if the cut has reached its heads, and otherwise keeps it pending.
@@ -132,8 +131,8 @@ impl LockRecovery {
                 payer != step.member && refused_index.is_some_and(|&refused| index <= refused);
             index > step.state().cut().get_index(payer) && !is_refused
         });
-        // If the cut has passed the lock since the query, the sender may hold another one above it.
-        let is_lock_applied = report.lock.as_ref().is_some_and(|batch| step.is_applied(batch));
+        // If the cut has passed the locks since the query, the sender may hold others above them.
+        let is_lock_applied = report.locks.last().is_some_and(|batch| step.is_applied(batch));
         if !report.heads.is_empty() || is_lock_applied {
             if report.heads.is_empty() {
                 let query_ms = step.now_ms() + FETCH_INTERVAL_MS;
@@ -142,15 +141,7 @@ impl LockRecovery {
             self.pending_reports.insert(from, report);
             return Ok(());
         }
-        if let Some(batch) = report.lock {
-            if !batch.signed().verify(&step.membership) {
-                return Err(InvalidData("reported lock is not signed by this member"));
-            }
-            if step.state().cut().check_extension(&batch).is_ok() {
-                let entry = self.own_batches.entry(*batch.digest());
-                entry.or_insert((MemberSet::default(), batch)).0.insert(from);
-            }
-        }
+        self.own_batches.add_chain(step, from, &report.locks)?;
         self.reporters.insert(from);
         Ok(())
     }
@@ -172,13 +163,9 @@ impl LockRecovery {
             return false;
         }
         chain.unfunded_indexes.clear();
-        self.adopt_own_batch(step);
+        self.own_batches.adopt_chain(step);
         if step.state().is_rollback_reported() {
-            // A lock may be certified already, and then have a forgotten successor at the skip's index.
-            let (state, member) = (step.state(), step.member);
-            let lock_count = u64::from(state.get_lock(member).is_some());
-            let skip_index = state.cut().get_index(member) + lock_count + 1;
-            step.record(ChainRecord::SetForgottenIndex(skip_index));
+            record_forgotten_range(step);
         }
         self.report_restart(step);
         step.record(ChainRecord::FinishLockRecovery);
@@ -191,7 +178,7 @@ impl LockRecovery {
     fn report_restart(&self, step: &mut Step) {
         let state = step.state();
         if state.cut().get_index(step.member) > 0 || state.is_rollback_reported() {
-            let pending_count = state.outbox().pending().map_or(0, |batch| batch.payments.len());
+            let pending_count = state.outbox().iter_pending_payments().count();
             let unfinished_count = (state.outbox().queue().len() + pending_count) as u32;
             let (restart, nonce) = (Restart { unfinished_count }, self.nonce);
             step.record(HistoryRecord::AppendHistory(HistoryBody::Restarted { restart, nonce }));
@@ -217,26 +204,6 @@ impl LockRecovery {
             for (&peer, report) in &self.pending_reports {
                 chain.fetch_queue.push(peer, FetchReason::Heads(report.heads.clone()));
             }
-        }
-    }
-
-    fn adopt_own_batch(&mut self, step: &mut Step) {
-        self.own_batches.retain(|_, (_, batch)| !step.is_applied(batch));
-        let lock = step.state().get_lock(step.member).cloned();
-        let pending = step.state().outbox().pending();
-        let known_headers =
-            [lock.as_deref().map(Batch::header), pending.map(|pending| &pending.header)];
-        if self.own_batches.values().any(|(_, batch)| {
-            !known_headers.contains(&Some(batch.header()))
-                && step.state().reveals_rollback(batch.header().index)
-        }) {
-            step.record(ChainRecord::ReportRollback);
-        }
-        let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());
-        if let Some((_, batch)) = most_reported.filter(|_| lock.is_none()) {
-            step.record(ChainRecord::create_lock([batch.clone()]));
-        } else if lock.is_none() && step.state().outbox().is_pending_unconfirmed() {
-            step.record(PaymentsRecord::RequeueBatch);
         }
     }
 
@@ -286,19 +253,19 @@ pub(crate) fn create_lock_report(
     let state = step.state();
     let heads =
         step.membership.registry.accounts().map(|payer| (payer, state.cut().get_index(payer)));
-    let mut locks = state.get_locked_chain(peer).batches.iter();
+    let locks = state.get_locked_chain(peer).batches.iter();
     LockReport {
         nonce,
         later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
-        lock: locks.find(|lock| lock.header().index > indexes[peer.index()]).cloned(),
+        locks: locks.filter(|lock| lock.header().index > indexes[peer.index()]).cloned().collect(),
         failed_ids: find_copy_for_recovery(step, peer, failure_end).map(Box::new),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::Cut;
     use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, MAX_LOCKED_HEADERS, MAX_SKIPPED_SEQUENCES};
 
     use super::*;
     use crate::chain::apply::apply_certified;
@@ -324,7 +291,7 @@ mod tests {
                 (LockRecovery::new(&mut step), Cut::new(&network.membership));
             for index in reported_indexes {
                 let (nonce, later_heads) = (recovery.nonce, vec![(payer, index)]);
-                let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
+                let report = LockReport { nonce, later_heads, locks: Vec::new(), failed_ids: None };
                 recovery.handle_report(&mut step, chain, failure_backup, REPORTER, report).unwrap();
             }
             for is_counted in [false, true] {
@@ -356,7 +323,7 @@ mod tests {
             unfunded::note_unfunded_heads(&mut step, chain, REPORTER, &[head]);
             for reporter in [REPORTER, AccountId(2)] {
                 let (nonce, later_heads) = (recovery.nonce, vec![(payer, 2)]);
-                let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
+                let report = LockReport { nonce, later_heads, locks: Vec::new(), failed_ids: None };
                 recovery.handle_report(&mut step, chain, failure_backup, reporter, report).unwrap();
                 assert_eq!(recovery.reporters.contains(reporter), reporter == REPORTER);
             }
@@ -374,8 +341,8 @@ mod tests {
         step.begin_test_recovery();
         let mut recovery = LockRecovery::new(step);
         for reporter in (1..4).map(AccountId) {
-            let (nonce, lock) = (recovery.nonce, Some(lock.clone().into()));
-            let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
+            let (nonce, locks) = (recovery.nonce, vec![lock.clone().into()]);
+            let report = LockReport { nonce, later_heads: Vec::new(), locks, failed_ids: None };
             recovery.handle_report(step, chain, failure_backup, reporter, report).unwrap();
         }
         assert!(recovery.advance(step, chain));
@@ -383,7 +350,7 @@ mod tests {
 
     #[test]
     fn successor_of_an_adopted_header_restarts_the_abstention_but_is_no_new_rollback() {
-        let network = TestNetwork::new(4, 0);
+        let network = TestNetwork::new(4, 100);
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
@@ -399,7 +366,17 @@ mod tests {
         assert!(!step.state().is_rollback_reported());
         assert!(step.state().abstention().is_some());
 
-        network.pay(&mut cut, member, &[]);
+        // A whole window may be forgotten. The first header after the recovery's skip is a new rollback.
+        for _ in 2..MAX_LOCKED_HEADERS {
+            network.pay(&mut cut, member, &[(REPORTER, 1)]);
+        }
+        merge_head(&mut step, chain, &cut, member);
+        let skip =
+            network.sign_batch(cut.create_skip_header(member, MAX_SKIPPED_SEQUENCES, [1; 16]));
+        cut.apply_batch(&skip, network.certify(&skip, &[REPORTER]));
+        merge_head(&mut step, chain, &cut, member);
+        assert!(!step.state().is_rollback_reported());
+        network.pay(&mut cut, member, &[(REPORTER, 1)]);
         merge_head(&mut step, chain, &cut, member);
         assert!(step.state().is_rollback_reported());
     }
@@ -434,11 +411,11 @@ mod tests {
         let applied_lock = network.pay(&mut cut, member, &[]);
         merge_head(&mut step, chain, &cut, member);
         for (lock, expected_count) in [(applied_lock, 0), (network.pay(&mut cut, member, &[]), 1)] {
-            let (nonce, lock) = (recovery.nonce, Some(lock.into()));
-            let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
+            let (nonce, locks) = (recovery.nonce, vec![lock.into()]);
+            let report = LockReport { nonce, later_heads: Vec::new(), locks, failed_ids: None };
             recovery.handle_report(&mut step, chain, failure_backup, REPORTER, report).unwrap();
             assert_eq!(recovery.reporters.len(), 1 + expected_count);
-            assert_eq!(recovery.own_batches.len(), expected_count);
+            assert_eq!(recovery.own_batches.0.len(), expected_count);
         }
     }
 }

@@ -280,6 +280,11 @@ pub(super) fn record_advance(
     let locks = payers.iter().flat_map(|payer| &step.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
     keep_replaced_heads(step, &entries);
+    let own_entry = entries.iter().find(|entry| entry.payer() == step.member);
+    let signatures = own_entry.map(|entry| step.sign_ancestors(entry.head.header()));
+    if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {
+        step.record(ChainRecord::SetAncestorSignatures(signatures));
+    }
     step.record(ChainRecord::Advance { entries, batches: batches.clone() });
     keep_released_locks(step, locks, &batches.iter().map(|(batch, _)| *batch.digest()).collect());
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));

@@ -44,7 +44,7 @@ define_tagged_enum! {
         ObserveUnchangedView(BlockStamp) = 26,
         /// Gives an abstention its height, or ends it.
         SetAbstention(Option<Abstention>) = 29,
-        /// Stores the unverified remittances of the batch after the head of this payer.
+        /// In released logs: a `StoreRemittancesAt` for the batch after the head of this payer.
         StoreRemittances(AccountId, RemittanceProof) = 32,
         /// Keeps signed headers for the audit.
         KeepReleasedHeaders(Vec<SignedHeader>) = 35,
@@ -60,6 +60,12 @@ define_tagged_enum! {
         KeepAcceptedHead(CutEntry) = 48,
         /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.
         SetForgottenIndex(u64) = 57,
+        /// Notes that forgotten headers of the member that start below this sequence number belong to it too.
+        SetForgottenEndSequence(u64) = 160,
+        /// Supplies the signatures of the pending batches that the next `Advance` certifies through a descendant.
+        SetAncestorSignatures(Vec<Signature>) = 161,
+        /// Stores the unverified remittances of the batch of this payer at this index.
+        StoreRemittancesAt((AccountId, u64), RemittanceProof) = 162,
     }
 }
 
@@ -94,7 +100,17 @@ impl MemberState {
                 }
             }
             ChainRecord::StoreRemittances(payer, proof) => {
-                self.chain.stored_remittances.insert(*payer, proof.clone());
+                let key = (*payer, self.chain.cut.get_index(*payer) + 1);
+                self.chain.stored_remittances.insert(key, proof.clone());
+            }
+            ChainRecord::StoreRemittancesAt(key, proof) => {
+                self.chain.stored_remittances.insert(*key, proof.clone());
+            }
+            &ChainRecord::SetForgottenEndSequence(sequence) => {
+                self.chain.forgotten_end_sequence = sequence
+            }
+            ChainRecord::SetAncestorSignatures(signatures) => {
+                self.chain.ancestor_signatures = signatures.clone()
             }
             ChainRecord::CertifyLocks { certificate, payers, heads } => {
                 self.certify_locks(certificate, payers, heads, observer);

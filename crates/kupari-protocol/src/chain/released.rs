@@ -74,10 +74,11 @@ pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
 
 /// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
 fn keep_stored_remittances(step: &mut Step, entries: &[CutEntry]) {
-    for payer in entries.iter().map(CutEntry::payer) {
-        let state = step.state();
-        if let Some((lock, proof)) =
-            state.get_lock(payer).zip(state.stored_remittances().get(&payer))
+    let locks =
+        entries.iter().flat_map(|entry| &step.state().get_locked_chain(entry.payer()).batches);
+    for lock in Vec::from_iter(locks.cloned()) {
+        let key = (lock.header().payer, lock.header().index);
+        if let Some(proof) = step.state().stored_remittances().get(&key)
             && let chunks = lock.payments().select_chunks(step.member)
             && !chunks.is_empty()
         {

@@ -26,8 +26,8 @@ pub(crate) struct ChainState {
     pub cut: Cut,
     /// By payer.
     pub locks: Vec<LockedChain>,
-    /// By payer, the unverified remittances of the batch after its head, if its certificate is overdue.
-    pub stored_remittances: BTreeMap<AccountId, RemittanceProof>,
+    /// By payer and index, the unverified remittances of its locked batches and of the next one.
+    pub stored_remittances: BTreeMap<(AccountId, u64), RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
     pub abstention: Option<Abstention>,
     /// By payer.
@@ -55,6 +55,10 @@ pub(crate) struct ChainState {
     /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
     /// ledger needs it again, and cannot take the one in `cut` instead.
     pub accepted_heads: BTreeMap<AccountId, CutEntry>,
+    /// The member's headers that start below this sequence number belong to its latest reported rollback.
+    pub forgotten_end_sequence: u64,
+    /// The signatures of the pending batches below the member's next head, until the next record applies it.
+    pub ancestor_signatures: Vec<Signature>,
 }
 
 impl Section for ChainState {
@@ -83,6 +87,8 @@ impl ChainState {
             released_headers: ReleasedHeaders::default(),
             sorted_layout_limits: BTreeMap::new(),
             accepted_heads: BTreeMap::new(),
+            forgotten_end_sequence: 0,
+            ancestor_signatures: Vec::new(),
         }
     }
 }
@@ -133,7 +139,7 @@ impl MemberState {
         self.chain.ledger.get_account(payer).compute_outflow_limit(self.chain.cut.get_inflow(payer))
     }
 
-    pub(crate) fn stored_remittances(&self) -> &BTreeMap<AccountId, RemittanceProof> {
+    pub(crate) fn stored_remittances(&self) -> &BTreeMap<(AccountId, u64), RemittanceProof> {
         &self.chain.stored_remittances
     }
 }

@@ -46,13 +46,13 @@ impl Default for HeldAnswers {
 /// Returns the lowest index at which a header can follow all changes to the queue in `state`, or
 /// `None` if a certified one does already, or the account pays nothing any more.
 fn find_anchor_index(step: &Step, state: &MemberState) -> Option<u64> {
-    let pending = state.outbox().pending().map(|batch| &batch.header);
+    let mut pending = state.outbox().pending().iter().map(|batch| &batch.header);
     if state.ledger().get_account(step.member).status != AccountStatus::Active {
         None
     } else if state.outbox().has_unanchored_change() {
-        Some(pending.map_or(state.cut().get_index(step.member), |header| header.index) + 1)
+        Some(state.cut().get_index(step.member) + pending.len() as u64 + 1)
     } else {
-        pending.filter(|header| !header.is_skip()).map(|header| header.index)
+        pending.rfind(|header| !header.is_skip()).map(|header| header.index)
     }
 }
 

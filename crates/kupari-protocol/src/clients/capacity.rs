@@ -57,7 +57,7 @@ impl ReservedFunds {
     fn reserve_amount(&mut self, step: &Step, request: &PaymentRequest) -> bool {
         let state = step.state();
         let header_index =
-            state.cut().get_index(step.member) + u64::from(state.outbox().pending().is_some());
+            state.cut().get_index(step.member) + state.outbox().pending().len() as u64;
         if header_index != self.header_index {
             *self = Self { header_index, amount: 0 };
         }

@@ -88,7 +88,7 @@ impl ReceiptBackup {
     pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
         self.evict_batches(step.now_ms(), committed.cut().get_index(step.member));
         let saved_index = self.recent.back().map_or(0, |(index, _)| *index);
-        let mut pending = committed.outbox().pending().into_iter();
+        let mut pending = committed.outbox().pending().iter();
         let indexes = [saved_index, pending.next_back().map_or(0, |batch| batch.header.index)];
         if indexes == self.examined_indexes {
             return;

@@ -291,7 +291,7 @@ mod tests {
         let mut queue = JobQueue::new(300);
         for (peer, head_count) in (0..).map(AccountId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
             let later_heads = vec![(peer, 0); head_count];
-            let report = LockReport { nonce: 0, later_heads, lock: None, failed_ids: None };
+            let report = LockReport { nonce: 0, later_heads, locks: Vec::new(), failed_ids: None };
             queue.push(peer, Job::CatchUp(CatchUpJob::ApplyLockReport(report)));
         }
         let peers = std::iter::from_fn(|| queue.pop_job(0)).map(|(peer, _)| peer.0);

@@ -46,8 +46,8 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
         let chain = &mut Chain::from_test_step(&step);
         let failure_backup =
             &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
-        assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
-        let pending = step.state().outbox().pending().unwrap();
+        assert!(builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
+        let pending = step.state().outbox().pending().first().unwrap();
         let signed = pending.header.clone().sign(&network.membership, network.keys[0].as_ref());
         if is_locked {
             let batch = Arc::new(Batch::new(signed, builder.take_parts(pending).0));
@@ -61,11 +61,11 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
         let mut recovery = LockRecovery::new(&mut step);
         for peer in (1..4).map(AccountId) {
             let report =
-                LockReport { nonce, later_heads: Vec::new(), lock: None, failed_ids: None };
+                LockReport { nonce, later_heads: Vec::new(), locks: Vec::new(), failed_ids: None };
             assert!(recovery.handle_report(&mut step, chain, failure_backup, peer, report).is_ok());
         }
         assert!(recovery.advance(&mut step, chain));
-        assert_eq!(step.state().outbox().pending().is_none(), is_rollback && !is_locked);
+        assert_eq!(step.state().outbox().pending().is_empty(), is_rollback && !is_locked);
     }
 }
 
@@ -75,7 +75,7 @@ fn decided_failure_is_never_batched_and_is_recorded_after_its_commit_and_any_rec
     let committed = step.state().clone();
     decide_failure(&mut step, 0, Failure::Cancelled);
     finish_failures(&mut step, &committed);
-    assert!(!BatchBuilder::default().build_batch(&mut step, &NamedBlocks::default()));
+    assert!(!BatchBuilder::default().build_batch(&mut step, &NamedBlocks::default(), &[]));
     step.record(ChainRecord::FinishLockRecovery);
     let committed = step.state().clone();
     finish_failures(&mut step, &committed);

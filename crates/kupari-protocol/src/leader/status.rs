@@ -40,8 +40,7 @@ pub(super) fn get_member_status(
             || state.find_unapplied_receipt(payer).is_some()
     });
     let (queue, omitted) = (state.outbox().queue(), &state.omitted_payments().sequences);
-    let pending_payments = (state.outbox().pending().into_iter())
-        .flat_map(|batch| batch.payments.iter().map(|(_, payment)| payment))
+    let pending_payments = (state.outbox().iter_pending_payments().map(|(_, payment)| payment))
         .chain(omitted.keys().map(|queue_index| &queue[queue_index]));
     MemberStatus {
         waiting_on,

@@ -43,7 +43,10 @@ impl State {
         state.time_ms = self.time_ms;
         state.chain.cut = self.cut;
         state.chain.locks = self.locks;
-        state.chain.stored_remittances = self.stored_remittances;
+        let stored_remittances = self.stored_remittances.into_iter();
+        state.chain.stored_remittances = stored_remittances
+            .map(|(payer, proof)| ((payer, state.chain.cut.get_index(payer) + 1), proof))
+            .collect();
         state.chain.abstention = self.abstention;
         state.payments.outbox = self.outbox;
         state.chain.incoming = self.incoming;

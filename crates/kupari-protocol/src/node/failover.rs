@@ -96,7 +96,7 @@ impl<H: HistoryStore> Node<H> {
         let mut has_built_header = false;
         let state = self.inspect_unapplied_entries(HistorySink::Discard, |state| {
             let pending = state.outbox().pending();
-            has_built_header |= pending.is_some_and(|pending| pending.header == signed.header);
+            has_built_header |= pending.iter().any(|pending| pending.header == signed.header);
         })?;
         // A recovery expects forgotten headers. But once the sibling could have taken over, it may have signed this one.
         let is_expected = state.recovery().is_some() && self.replica.is_sole_writer();
@@ -127,7 +127,8 @@ impl<H: HistoryStore> Node<H> {
 
         let (node, mut has_uplink) = ((self.options.member, self.options.replica), false);
         if self.options.replicas.len() > 1 && (self.is_standby || self.leader.is_some()) {
-            let pending = self.committed.outbox().pending().filter(|_| self.leader.is_some());
+            let pending =
+                self.committed.outbox().pending().first().filter(|_| self.leader.is_some());
             self.uplink.set_pending_index(pending.map(|batch| batch.header.index));
             has_uplink =
                 self.uplink.advance(now_ms, &self.membership, node, &mut self.rng, effects);

@@ -7,9 +7,13 @@ mod tests;
 pub(crate) use self::funds_check::answer_funds_query;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{AccountId, Header, MAX_BATCH_REMITTANCE_BYTES, PaymentList, RemittanceSet};
+use kupari_types::{
+    AccountId, Batch, ChainTip, Header, MAX_BATCH_REMITTANCE_BYTES, MAX_LOCKED_PAYMENTS,
+    PaymentList, RemittanceSet,
+};
 use rand::RngExt;
 
 use self::funds_check::FundsCheck;
@@ -99,7 +103,7 @@ impl Timers {
     }
 }
 
-/// Makes `header` the pending one, with the block that it must name, and returns the result.
+/// Makes `header` the last pending one, with the block that it must name, and returns the result.
 pub(crate) fn record_batch(
     step: &mut Step,
     named_blocks: &NamedBlocks,
@@ -110,6 +114,11 @@ pub(crate) fn record_batch(
     header.block_height = header.block_height.max(named_blocks.get_target_height());
     step.record(PaymentsRecord::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
     header
+}
+
+/// Returns the end of the member's chain, whose pending batches are `ancestors`.
+pub(crate) fn get_tip<'a>(step: &'a Step, ancestors: &'a [Arc<Batch>]) -> ChainTip<'a> {
+    step.state().cut().get_tip(step.member).append_checked(ancestors.iter().map(Arc::as_ref))
 }
 
 impl BatchBuilder {
@@ -176,13 +185,18 @@ impl BatchBuilder {
     }
 
     /// Records a batch of the payments that are due and funded, by priority and then oldest first.
-    /// Returns whether there were any.
+    /// Returns whether there were any. `ancestors` are the pending batches, which it extends.
     ///
     /// A payment gets its sequence number only here, so an unfunded one never blocks the chain.
-    pub fn build_batch(&mut self, step: &mut Step, named_blocks: &NamedBlocks) -> bool {
+    pub fn build_batch(
+        &mut self,
+        step: &mut Step,
+        named_blocks: &NamedBlocks,
+        ancestors: &[Arc<Batch>],
+    ) -> bool {
         let (mut queue_indexes, failures) = match self.list_omitted_payments(step) {
             Some(queue_indexes) => (queue_indexes, Vec::new()),
-            None if step.poll_deadline(self.next_scan_ms) => self.scan_queue(step),
+            None if step.poll_deadline(self.next_scan_ms) => self.scan_queue(step, ancestors),
             None => return false,
         };
         self.undecided_failures.extend(failures);
@@ -200,7 +214,7 @@ impl BatchBuilder {
         let payments =
             queue_indexes.iter().map(|queue_index| state.outbox().queue()[queue_index].as_ref());
         let (list, remittances) = split_payments(None, &salt_seed, payments);
-        let header = state.cut().create_payment_header(step.member, &list, remittances.root());
+        let header = get_tip(step, ancestors).create_payment_header(&list, remittances.root());
         let header = header.expect("the scan checked every total");
         self.built = Some((
             record_batch(step, named_blocks, header, salt_seed, queue_indexes),
@@ -210,17 +224,18 @@ impl BatchBuilder {
         true
     }
 
-    /// Returns the payments that a seal has omitted, if they are the next batch. They are requeued if
+    /// Returns the next batch of the payments that a seal has omitted, if any. They are requeued if
     /// a restore of the ledger has reverted their funds, or the closing that refused one of them.
     fn list_omitted_payments(&mut self, step: &mut Step) -> Option<Vec<QueueIndex>> {
         let (state, omitted) = (step.state(), step.state().omitted_payments());
         if omitted.sequences.is_empty() || !is_account_active(step) {
             return None;
         }
-        let queue_indexes = Vec::from_iter(omitted.sequences.keys().copied());
-        if omitted.amount <= state.get_saved_balance()
-            && !queue_indexes.iter().any(|index| state.decided_failures().contains_key(index))
+        if state.get_pending_amount() <= state.get_saved_balance()
+            && !omitted.sequences.keys().any(|index| state.decided_failures().contains_key(index))
         {
+            let mut queue_indexes = Vec::from_iter(omitted.sequences.keys().copied());
+            queue_indexes.truncate(count_next_batch(step, &queue_indexes));
             return Some(queue_indexes);
         }
         step.record(PaymentsRecord::RequeueOmittedPayments);
@@ -299,10 +314,15 @@ impl BatchBuilder {
         reserved
     }
 
-    fn scan_queue(&mut self, step: &Step) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
+    fn scan_queue(
+        &mut self,
+        step: &Step,
+        ancestors: &[Arc<Batch>],
+    ) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
         let (state, time) = (step.state(), step.clock.get_interval(step.now));
         let (holds, mut available) = (state.get_holds(), state.get_available_balance());
         let mut held_funds = state.get_held_balance();
+        let (max_count, tip) = (get_max_payment_count(step), get_tip(step, ancestors));
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
@@ -346,7 +366,7 @@ impl BatchBuilder {
                 || [(queue_index, &**payment)].into_iter().chain(later_rows.iter().copied());
             let row_bytes = iter_rows().map(|(_, row)| row.request.remittance.count_bytes());
             let new_remittance_bytes = remittance_bytes + row_bytes.sum::<usize>();
-            if queue_indexes.len() + later_rows.len() >= step.tuning.max_batch_payments
+            if queue_indexes.len() + later_rows.len() >= max_count
                 || new_remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
             {
                 examined_count = index;
@@ -421,7 +441,7 @@ impl BatchBuilder {
                 available -= u128::from(amount);
                 self.funded_holds.extend(iter_rows().map(|(index, _)| index));
                 self.held_indexes.insert(queue_index);
-            } else if add_to_totals(state, &mut totals, iter_rows()) {
+            } else if add_to_totals(&tip, &mut totals, iter_rows()) {
                 *if is_reserved { &mut held_funds } else { &mut available } -= u128::from(amount);
                 remittance_bytes = new_remittance_bytes;
                 queue_indexes.extend(iter_rows().map(|(index, _)| index));
@@ -523,14 +543,13 @@ impl BatchBuilder {
 
 /// Adds all `rows` to the `totals` of their payees and returns true, unless one would overflow.
 fn add_to_totals<'a>(
-    state: &MemberState,
+    tip: &ChainTip<'_>,
     totals: &mut BTreeMap<AccountId, u64>,
     rows: impl Iterator<Item = QueueEntry<'a>> + Clone,
 ) -> bool {
     let requests = rows.map(|(_, payment)| &payment.request);
     for (added_count, request) in requests.clone().enumerate() {
-        let get_saved_total = || state.cut().get_totals(state.member).get(request.payee);
-        let total = totals.entry(request.payee).or_insert_with(get_saved_total);
+        let total = totals.entry(request.payee).or_insert_with(|| tip.totals().get(request.payee));
         let Some(new_total) = total.checked_add(request.amount) else {
             for added in requests.take(added_count) {
                 totals.entry(added.payee).and_modify(|total| *total -= added.amount);
@@ -540,6 +559,28 @@ fn add_to_totals<'a>(
         *total = new_total;
     }
     true
+}
+
+/// Returns how many of the queued payments at `queue_indexes` fit the next batch, without splitting a group.
+fn count_next_batch(step: &Step, queue_indexes: &[QueueIndex]) -> usize {
+    let (max_count, mut remittance_bytes, mut group_start) = (get_max_payment_count(step), 0, 0);
+    for (count, queue_index) in queue_indexes.iter().enumerate() {
+        let request = &step.state().outbox().queue()[queue_index].request;
+        if request.options.get_group().is_none_or(|group| group.index == 0) {
+            group_start = count;
+        }
+        remittance_bytes += request.remittance.count_bytes();
+        if count == max_count || remittance_bytes > MAX_BATCH_REMITTANCE_BYTES {
+            return group_start;
+        }
+    }
+    queue_indexes.len()
+}
+
+/// Returns the most payments in the next batch, which shares one window with the pending ones.
+fn get_max_payment_count(step: &Step) -> usize {
+    let pending_count = step.state().outbox().iter_pending_payments().count();
+    step.tuning.max_batch_payments.min(MAX_LOCKED_PAYMENTS - pending_count)
 }
 
 fn is_account_active(step: &Step) -> bool {

@@ -19,9 +19,11 @@ define_tagged_enum! {
         Accept(Vec<Arc<AcceptedPayment>>) = 1,
         /// Removes a queued payment for good.
         Fail(QueueIndex, Failure) = 2,
-        /// Makes `header`, with the queued payments `queue_indexes`, the pending batch.
+        /// Makes `header`, with the queued payments `queue_indexes`, the last pending batch.
         BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> } = 3,
-        /// Requeues a restored pending batch, which the member may never have signed.
+        /// Requeues the restored pending batches that are not locked. The member may never have signed them.
+        RequeueUnlockedBatches = 163,
+        /// In released logs: requeues the pending batch.
         RequeueBatch = 4,
         /// Replaces or removes the low-balance alert.
         SetBalanceAlert(Option<BalanceAlert>) = 19,
@@ -87,10 +89,13 @@ impl MemberState {
                 self.payments.decided_failures.insert(queue_index, failure);
             }
             PaymentsRecord::BuildBatch { header, salt_seed, queue_indexes } => {
-                self.payments.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
-                if !queue_indexes.is_empty() {
-                    self.payments.omitted_payments.clear();
+                if !self.payments.omitted_payments.sequences.is_empty() {
+                    for queue_index in queue_indexes {
+                        let amount = self.payments.outbox.queue()[queue_index].request.amount;
+                        self.payments.omitted_payments.remove(*queue_index, amount);
+                    }
                 }
+                self.payments.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
             }
             PaymentsRecord::CancelId(id) => {
                 self.payments.outbox.note_change();
@@ -105,7 +110,10 @@ impl MemberState {
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
             &PaymentsRecord::SetClockSynchronized(value) => self.set_clock_synchronized(value),
-            PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batch(),
+            PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batches(0),
+            PaymentsRecord::RequeueUnlockedBatches => {
+                self.payments.outbox.requeue_batches(self.count_locked_pending_batches())
+            }
             PaymentsRecord::ReserveFunds(queue_indexes) => {
                 for &queue_index in queue_indexes {
                     self.payments.outbox.update_controls(queue_index, |it| it.is_reserved = true);

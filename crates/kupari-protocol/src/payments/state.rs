@@ -60,7 +60,7 @@ impl MemberState {
     /// Returns whether a certified header follows the last change to the queue, so that the chain
     /// would reveal a rollback of that change.
     pub fn is_chain_current(&self) -> bool {
-        self.payments.outbox.pending().is_none() && !self.payments.outbox.has_unanchored_change()
+        self.payments.outbox.pending().is_empty() && !self.payments.outbox.has_unanchored_change()
     }
 
     pub(crate) fn outbox(&self) -> &Outbox {
@@ -81,7 +81,7 @@ impl MemberState {
     pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
         let locks = self.chain.locks[self.member.index()].batches.iter().map(|lock| lock.header());
         let mut headers =
-            locks.chain(self.payments.outbox.pending().map(|pending| &pending.header));
+            locks.chain(self.payments.outbox.pending().iter().map(|pending| &pending.header));
         self.chain.cut.get_index(self.member) < index && headers.all(|header| header.index < index)
     }
 }

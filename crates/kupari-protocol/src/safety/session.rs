@@ -7,7 +7,7 @@
 
 use kupari_types::{Digest, Header};
 
-/// The right to sign a header, once the record that makes it the pending one is committed.
+/// The right to sign a header, once the record that makes it a pending one is committed.
 #[derive(Debug, PartialEq)]
 pub(crate) struct HeaderPermit(Header);
 
@@ -17,11 +17,29 @@ impl HeaderPermit {
     }
 }
 
+/// The right to sign a header again at once, for its receipt. The member has signed it before its descendant.
+pub(crate) struct AncestorPermit(Header);
+
+impl AncestorPermit {
+    /// Returns the permits for the `pending` headers below the one that is `certified`, if that is among them.
+    pub fn list_permits<'a>(
+        pending: impl Iterator<Item = &'a Header> + Clone,
+        certified: &Header,
+    ) -> Vec<Self> {
+        let count = pending.clone().position(|header| header == certified).unwrap_or(0);
+        pending.take(count).cloned().map(Self).collect()
+    }
+
+    pub fn into_header(self) -> Header {
+        self.0
+    }
+}
+
 /// The headers of one leader. It is never stored, so it ends with its process or term.
 #[derive(Default)]
 pub(crate) struct Session {
-    /// The pending header that the leader found in the member's state.
-    inherited: Option<Digest>,
+    /// The pending headers that the leader found in the member's state.
+    inherited: Vec<Digest>,
     /// The last header that this leader built.
     tip: Option<Digest>,
     /// Whether that header continues a session of this leader, whose skip is therefore certified.
@@ -29,13 +47,16 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(inherited: Option<&Header>) -> Self {
-        Self { inherited: inherited.map(Header::compute_digest), ..Self::default() }
+    pub fn new<'a>(inherited: impl IntoIterator<Item = &'a Header>) -> Self {
+        Self {
+            inherited: inherited.into_iter().map(Header::compute_digest).collect(),
+            ..Self::default()
+        }
     }
 
-    /// Returns whether the header after `head_digest` may be other than a skip.
-    pub fn can_continue(&self, head_digest: &Digest) -> bool {
-        self.tip == Some(*head_digest)
+    /// Returns whether the child of the header with the digest `parent` may be other than a skip.
+    pub fn can_continue(&self, parent: &Digest) -> bool {
+        self.tip == Some(*parent)
     }
 
     /// Returns whether this leader's skip is certified, and every later header is its own.
@@ -45,12 +66,12 @@ impl Session {
 
     /// Returns the permit for the pending `header`, unless signing it could be fraud.
     pub fn permit_header(&mut self, header: &Header) -> Option<HeaderPermit> {
-        let digest = Some(header.compute_digest());
-        if digest != self.inherited && digest != self.tip {
+        let digest = header.compute_digest();
+        if !self.inherited.contains(&digest) && self.tip != Some(digest) {
             if !header.is_skip() && !self.can_continue(&header.previous) {
                 return None;
             }
-            (self.tip, self.is_continued) = (digest, !header.is_skip());
+            (self.tip, self.is_continued) = (Some(digest), !header.is_skip());
         }
         Some(HeaderPermit(header.clone()))
     }

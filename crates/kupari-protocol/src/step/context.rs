@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, Membership, Time};
+use kupari_types::crypto::Signature;
+use kupari_types::{AccountId, Batch, Header, Membership, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -15,6 +16,7 @@ use crate::history::HistoryRecord;
 use crate::message::PeerMessage;
 use crate::node_io::Origin;
 use crate::payments::id_registry::IdRegistry;
+use crate::safety::AncestorPermit;
 use crate::state::{MemberState, Record, WorkingState};
 use crate::{Effect, Tuning};
 
@@ -197,6 +199,13 @@ impl Step {
     /// Returns whether the cut has reached the index of `batch`, whose payer is a member.
     pub fn is_applied(&self, batch: &Batch) -> bool {
         batch.header().index <= self.state().cut().get_index(batch.header().payer)
+    }
+
+    /// Returns the signatures of the pending headers below `certified`, if that is a pending one too.
+    pub fn sign_ancestors(&self, certified: &Header) -> Vec<Signature> {
+        let pending = self.state().outbox().pending().iter().map(|batch| &batch.header);
+        let permits = AncestorPermit::list_permits(pending, certified).into_iter();
+        permits.map(|permit| self.gate.sign_ancestor(&self.membership, permit).signature).collect()
     }
 
     pub fn list_reachable_peers(&self) -> Vec<AccountId> {

@@ -16,7 +16,7 @@ use kupari_types::ledger::Transaction;
 use kupari_types::{AccountId, Certificate, Digest, Membership, SignedHeader};
 
 use crate::history::HistoryRecord;
-use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
+use crate::safety::{AncestorPermit, EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
 
 pub(crate) type CallId = u64;
@@ -101,6 +101,11 @@ impl Gate {
 
     pub fn derive_secret(&self) -> Digest {
         self.signer.derive_secret()
+    }
+
+    /// Signs a header at once, whose descendant is certified.
+    pub fn sign_ancestor(&self, membership: &Membership, permit: AncestorPermit) -> SignedHeader {
+        permit.into_header().sign(membership, self.signer.as_ref())
     }
 
     /// Queues an `action` that waits for no record, but only for this leader to be confirmed.

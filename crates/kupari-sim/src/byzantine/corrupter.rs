@@ -11,7 +11,7 @@ use kupari_protocol::message::{
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
-use kupari_types::{AccountId, Batch, Digest, MemberSet, PaymentList};
+use kupari_types::{AccountId, Batch, Digest, MAX_LOCKED_HEADERS, MemberSet, PaymentList};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -243,11 +243,13 @@ impl<R: Rng> Corrupter<'_, R> {
                 match rng.random_range(0..4) {
                     0 => report.later_heads = vec![(AccountId(0), u64::MAX)],
                     1 => report.later_heads.clear(),
-                    2 => report.lock = None,
+                    2 => report.locks.truncate(rng.random_range(0..=report.locks.len() / 2)),
                     _ => {
                         let batches: Vec<_> =
                             self.observations.batches.iter().rev().take(8).collect();
-                        report.lock = batches.choose(rng).map(|&batch| batch.clone());
+                        let start = rng.random_range(0..=batches.len());
+                        let chain = batches[start..].iter().take(MAX_LOCKED_HEADERS);
+                        report.locks = chain.map(|&batch| batch.clone()).collect();
                     }
                 }
             }

@@ -1,12 +1,14 @@
 //! The checks of one honest node: its signatures, its committed state and its disk.
 
+use std::collections::BTreeSet;
+
 use kupari_contract::{AuthenticatedTransaction, Contract};
 use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryStore;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
-use kupari_types::{Digest, Header};
+use kupari_types::{Digest, Header, MAX_LOCKED_HEADERS};
 use rand::seq::IndexedRandom;
 
 use crate::crypto::{KeyUse, RecordingSigner, get_ledger_keys};
@@ -48,8 +50,11 @@ impl Simulation {
 
     fn find_signed_header(&self, host: HostId, message: &Digest) -> Option<Header> {
         let member = self.hosts[host].member;
-        let indexes =
-            self.checker.chains.iter_indexes(member).rev().chain([0]).map(|index| index + 1);
+        let heads = self.checker.chains.iter_indexes(member).rev().chain([0]);
+        let mut searched_indexes = BTreeSet::new();
+        let indexes = heads
+            .flat_map(|index| index + 1..=index + MAX_LOCKED_HEADERS as u64)
+            .filter(|&index| searched_indexes.insert(index));
         let mut headers = indexes.flat_map(|index| {
             self.iter_group_hosts(host)
                 .flat_map(move |sibling| sibling.disk.iter_headers(member, index))

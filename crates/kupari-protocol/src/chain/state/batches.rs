@@ -52,9 +52,15 @@ impl MemberState {
             .is_some_and(|abstention| abstention.covers(&self.chain.cut, payer));
         let is_known_seal = header.outflow == self.chain.cut.get_outflow(payer)
             && matches!(header.body, HeaderBody::Seal { previous_index } if previous_index <= self.chain.cut.get_index(payer));
+        let is_locked =
+            self.get_locked_chain(payer).batches.iter().any(|lock| lock.header() == header);
         update_cut(&mut self.chain.cut);
         self.release_locks(head, was_abstaining);
-        self.chain.stored_remittances.remove(&payer);
+        // Remittances above the head stay only if the locked chain leads to them.
+        let last_index = if is_locked { header.index } else { u64::MAX };
+        let decided =
+            self.chain.stored_remittances.extract_if((payer, 0)..=(payer, last_index), |_, _| true);
+        decided.for_each(drop);
         if payer == self.member {
             observer(self, ChainEvent::OwnHead { head, is_known_seal });
         }

@@ -45,11 +45,16 @@ impl MemberState {
         self.chain.abstention = Some(Abstention::AwaitingHeight);
     }
 
-    /// Returns whether an unknown header of the member at `index` shows a rollback that is not reported.
-    /// A copy from during a recovery is still noticed, because any payment since has a higher index.
-    pub(crate) fn reveals_rollback(&self, index: u64) -> bool {
-        self.chain.recovery.is_none()
-            || self.chain.forgotten_index.is_none_or(|last| !(last - 1..=last).contains(&index))
+    /// Returns whether an unknown `header` of the member shows a rollback that is not reported. A copy from
+    /// during a recovery is still noticed, because any payment since has a higher index and sequence number.
+    pub(crate) fn reveals_rollback(&self, header: &Header) -> bool {
+        let index = match header.body {
+            HeaderBody::Seal { previous_index } => previous_index,
+            _ => header.index,
+        };
+        let is_reported = header.first_sequence < self.chain.forgotten_end_sequence
+            || self.chain.forgotten_index.is_some_and(|last| (last - 1..=last).contains(&index));
+        self.chain.recovery.is_none() || !is_reported
     }
 
     /// Returns whether clients may know incoming payments that the feed has yet to report.
@@ -60,11 +65,7 @@ impl MemberState {
 
     /// Takes an own `header` that the disks lack. Returns whether it shows a rollback to report.
     pub(crate) fn note_forgotten_head(&mut self, header: &Header) -> bool {
-        let signed_index = match header.body {
-            HeaderBody::Seal { previous_index } => previous_index,
-            _ => header.index,
-        };
-        let is_new_rollback = self.reveals_rollback(signed_index);
+        let is_new_rollback = self.reveals_rollback(header);
         if !is_new_rollback && !self.chain.is_rollback_reported {
             // The disks may be a copy from during the earlier recovery.
             self.chain.abstention = Some(Abstention::AwaitingHeight);

@@ -35,6 +35,10 @@ impl MemberState {
         self.chain.locks[payer.index()].batches.first()
     }
 
+    pub(crate) fn find_lock(&self, payer: AccountId, index: u64) -> Option<&Arc<Batch>> {
+        self.chain.locks[payer.index()].batches.iter().find(|lock| lock.header().index == index)
+    }
+
     /// Returns the index of the last lock on `payer`, or else of its head.
     pub(crate) fn get_locked_index(&self, payer: AccountId) -> u64 {
         self.chain.cut.get_index(payer) + self.chain.locks[payer.index()].batches.len() as u64

@@ -6,10 +6,11 @@
 //!
 //! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
 //! copy of the ids, without which it holds every payment. So the remittances of a batch that stays
-//! locked do not expire. Those of each payer's next batch also go into the member's state, where they
+//! locked do not expire. Those of each payer's locks and next batch also go into the member's state, where they
 //! outlast its leader: on arrival, or with the lock if they are large.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
@@ -49,8 +50,8 @@ pub(super) struct EarlyRemittances {
     unverified_bytes: Usage,
     /// The payers that may have an entry that is not in the member's state.
     unstored_payers: BTreeSet<AccountId>,
-    /// By payer, the encoded size of the proof that was stored last.
-    stored_bytes: Vec<usize>,
+    /// The encoded size of each stored proof, and of some that were stored earlier.
+    stored_bytes: BTreeMap<(AccountId, u64), usize>,
 }
 
 impl EarlyRemittances {
@@ -60,12 +61,11 @@ impl EarlyRemittances {
             memory_bytes: 0,
             unverified_bytes: Usage::new(step.membership.registry.account_count()),
             unstored_payers: BTreeSet::new(),
-            stored_bytes: vec![0; step.membership.registry.account_count()],
+            stored_bytes: BTreeMap::new(),
         };
-        for (&payer, proof) in step.state().stored_remittances() {
-            let index = step.state().cut().get_index(payer) + 1;
-            early.stored_bytes[payer.index()] = get_encoded_size(proof);
-            early.insert_proof(step, (payer, index), proof.clone(), u64::MAX);
+        for (&key, proof) in step.state().stored_remittances() {
+            early.stored_bytes.insert(key, get_encoded_size(proof));
+            early.insert_proof(step, key, proof.clone(), u64::MAX);
         }
         early
     }
@@ -118,23 +118,26 @@ impl EarlyRemittances {
         }
     }
 
-    /// Stores the proof of each payer's next batch. It runs in the step that locks a batch, so the
-    /// record is durable before the endorsement is sent.
+    /// Stores the proofs of each payer's locks and of its next batch. It runs in the step that locks a batch, so
+    /// the record is durable before the endorsement is sent.
     pub fn store_proofs(&mut self, step: &mut Step) {
         self.unstored_payers.retain(|&payer| {
-            let index = step.state().cut().get_index(payer) + 1;
-            let stored_payers = step.state().stored_remittances().keys();
-            let sum_stored_bytes =
-                || stored_payers.map(|other| self.stored_bytes[other.index()]).sum();
-            if let Some(entry) = self.entries.get(&(payer, index))
-                && entry.can_store_proof(step, payer, sum_stored_bytes)
-            {
-                self.stored_bytes[payer.index()] = entry.encoded_bytes;
-                step.record_lazily(ChainRecord::StoreRemittances(payer, entry.proof.clone()));
+            let (state, mut has_unstored) = (step.state(), false);
+            let first_key = (payer, state.cut().get_index(payer) + 1);
+            let next_index = state.get_locked_index(payer) + 1;
+            self.stored_bytes.extract_if((payer, 0)..first_key, |_, _| true).for_each(drop);
+            for (&key, entry) in self.entries.range(first_key..=(payer, u64::MAX)) {
+                if step.state().stored_remittances().contains_key(&key) {
+                    continue;
+                }
+                if key.1 <= next_index && entry.can_store_proof(step, key, &self.stored_bytes) {
+                    self.stored_bytes.insert(key, entry.encoded_bytes);
+                    step.record_lazily(ChainRecord::StoreRemittancesAt(key, entry.proof.clone()));
+                } else {
+                    has_unstored = true;
+                }
             }
-            let is_stored = step.state().stored_remittances().contains_key(&payer);
-            let unstored_keys = (payer, index + u64::from(is_stored))..=(payer, u64::MAX);
-            self.entries.range(unstored_keys).next().is_some()
+            has_unstored
         });
     }
 
@@ -142,7 +145,7 @@ impl EarlyRemittances {
     pub fn advance(&mut self, step: &mut Step, fetch_queue: &mut FetchQueue) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
-            if step.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
+            if step.state().find_lock(payer, index).is_some() {
                 entry.received_ms = step.now_ms();
             }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;
@@ -182,18 +185,21 @@ impl Entry {
     fn can_store_proof(
         &self,
         step: &Step,
-        payer: AccountId,
-        sum_stored_bytes: impl FnOnce() -> usize,
+        (payer, index): (AccountId, u64),
+        stored_bytes: &BTreeMap<(AccountId, u64), usize>,
     ) -> bool {
         let stored = step.state().stored_remittances();
+        let sum_bytes = |keys: RangeInclusive<(AccountId, u64)>| {
+            let sizes = stored.range(keys).filter_map(|(key, _)| stored_bytes.get(key));
+            self.encoded_bytes + sizes.sum::<usize>()
+        };
         let fits_with_lock = |lock: &Arc<Batch>| {
             self.encoded_bytes
                 <= lock.header().sequence_count as usize * MAX_STORED_BYTES_PER_PAYMENT
-                && self.encoded_bytes + sum_stored_bytes() <= MAX_TOTAL_STORED_BYTES
+                && sum_bytes((AccountId(0), 0)..=(AccountId(u32::MAX), 0)) <= MAX_TOTAL_STORED_BYTES
         };
-        !stored.contains_key(&payer)
-            && (self.encoded_bytes <= MAX_STORED_BYTES
-                || step.state().get_lock(payer).is_some_and(fits_with_lock))
+        sum_bytes((payer, 0)..=(payer, u64::MAX)) <= MAX_STORED_BYTES
+            || step.state().find_lock(payer, index).is_some_and(fits_with_lock)
     }
 
     /// A member without a link to the payer may lack one to the aggregator too. It polls other
@@ -246,11 +252,14 @@ mod tests {
             (large_payer, MAX_BATCH_PAYMENTS),
             (oversized_payer, MAX_BATCH_PAYMENTS),
         ] {
-            early.insert_proof(&step, (payer, 1), create_proof(count), u64::MAX);
+            network.pay(&mut cut, payer, &[]);
+            let entries = Vec::from_iter(cut.get_entry(payer));
+            step.record(ChainRecord::Advance { entries, batches: Vec::new() });
+            early.insert_proof(&step, (payer, 2), create_proof(count), u64::MAX);
         }
         let mut list_stored_payers = |step: &mut Step| {
             early.store_proofs(step);
-            Vec::from_iter(step.state().stored_remittances().keys().copied())
+            Vec::from_iter(step.state().stored_remittances().keys().map(|&(payer, _)| payer))
         };
         assert_eq!(list_stored_payers(&mut step), [small_payer]);
         let locks =

@@ -45,7 +45,7 @@ fn accept_waiting_payments(
 ) {
     for &(id, amount, priority) in payments {
         accept_payment(step, id, amount, priority);
-        assert!(builder.scan_queue(step).0.is_empty(), "{id}");
+        assert!(builder.scan_queue(step, &[]).0.is_empty(), "{id}");
         step.now.monotonic_ms += 1;
         step.now.unix_ms += 1;
     }
@@ -72,12 +72,12 @@ fn payment_waits_only_for_the_refusals_that_were_due_before_it() {
     let (mut builder, mut step) = create_builder();
     accept_payment(&mut step, "fee", 1, Priority::Low);
     accept_payment(&mut step, "rent", BALANCE + 1, Priority::High);
-    assert!(builder.scan_queue(&step).0.is_empty());
+    assert!(builder.scan_queue(&step, &[]).0.is_empty());
     accept_payment(&mut step, "second fee", 1, Priority::Low);
-    assert!(builder.scan_queue(&step).0.is_empty());
+    assert!(builder.scan_queue(&step, &[]).0.is_empty());
     run_round(&mut builder, &mut step, 0);
     accept_payment(&mut step, "second rent", BALANCE + 1, Priority::High);
-    assert_eq!(builder.scan_queue(&step).0, [0, 2]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, [0, 2]);
 }
 
 #[test]
@@ -89,10 +89,10 @@ fn blocked_payment_keeps_its_funds_from_later_ones() {
     for (id, amount, expected) in [("a", 2, &[][..]), ("b", 2, &[]), ("c", 1, &[4])] {
         let options = PaymentOptions { expires_at_ms, ..<_>::default() };
         accept_with_options(&mut step, id, amount, options);
-        assert_eq!(builder.scan_queue(&step).0, expected, "{id}");
+        assert_eq!(builder.scan_queue(&step, &[]).0, expected, "{id}");
     }
     run_round(&mut builder, &mut step, 0);
-    assert_eq!(builder.scan_queue(&step).0, [1]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, [1]);
 }
 
 #[test]
@@ -101,12 +101,12 @@ fn blocked_payment_is_released_before_its_expiry() {
     accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::High);
     let expires_at_ms = Some(step.now.unix_ms + EXPIRY_MARGIN_MS + 1_000);
     accept_with_options(&mut step, "fee", 1, PaymentOptions { expires_at_ms, ..<_>::default() });
-    assert!(builder.scan_queue(&step).0.is_empty());
+    assert!(builder.scan_queue(&step, &[]).0.is_empty());
     step.now.unix_ms += 1_000;
     step.now.monotonic_ms += 1_000;
-    assert_eq!(builder.scan_queue(&step).0, [1]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, [1]);
     run_round(&mut builder, &mut step, 0);
-    assert!(builder.scan_queue(&step).0.is_empty());
+    assert!(builder.scan_queue(&step, &[]).0.is_empty());
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
     let (mut builder, mut step) = create_builder();
     accept_payment(&mut step, "covered", BALANCE + 10, Priority::Normal);
     accept_payment(&mut step, "uncovered", BALANCE + 11, Priority::Normal);
-    builder.scan_queue(&step);
+    builder.scan_queue(&step, &[]);
     run_round(&mut builder, &mut step, 10);
     assert_eq!(Vec::from_iter(step.state().decided_failures().keys()), [&1]);
     assert!(builder.funds_check.contains(0));
@@ -125,14 +125,14 @@ fn create_builder_after_seal() -> (BatchBuilder, Step) {
     let ((mut builder, mut step), network) = (create_builder(), TestNetwork::new(4, BALANCE));
     step.record(MigrationRecord::EnableOmittedPayments);
     accept_payment(&mut step, "omitted", BALANCE, Priority::Low);
-    assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
+    assert!(builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
     let tip = step.state().cut().get_tip(step.member);
     let head =
         Head::sign_seal(&network.membership, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
     step.record(ChainRecord::Advance { entries, batches: Vec::new() });
     builder.reset();
-    assert!(step.state().outbox().pending().is_none());
+    assert!(step.state().outbox().pending().is_empty());
     assert_eq!(step.state().get_pending_amount(), BALANCE.into());
     (builder, step)
 }
@@ -143,8 +143,8 @@ fn omitted_payment_is_not_cancelled_or_expired_and_keeps_its_funds() {
     decide_failure(&mut step, 0, Failure::Cancelled);
     decide_failure(&mut step, 0, Failure::Expired);
     accept_payment(&mut step, "urgent", BALANCE, Priority::High);
-    assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
-    let payments = &step.state().outbox().pending().unwrap().payments;
+    assert!(builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
+    let payments = &step.state().outbox().pending().first().unwrap().payments;
     assert_eq!(Vec::from_iter(payments.iter().map(|(_, payment)| payment.id())), ["omitted"]);
     assert_eq!(step.state().get_pending_amount(), BALANCE.into());
 }
@@ -162,7 +162,7 @@ fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_
     ] {
         let (mut builder, mut step) = create_builder_after_seal();
         step.record(record);
-        assert!(!builder.build_batch(&mut step, &NamedBlocks::default()));
+        assert!(!builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
         assert_eq!(step.state().get_pending_amount(), 0);
     }
 }
@@ -172,14 +172,14 @@ fn deposit_goes_to_a_refusable_payment_before_the_later_reservations() {
     let (mut builder, mut step) = create_builder();
     for (id, amount) in [("unfunded", 10 * BALANCE), ("rent", 90), ("toll", 50), ("fee", 10)] {
         accept_payment(&mut step, id, amount, Priority::Normal);
-        assert!(builder.scan_queue(&step).0.is_empty());
+        assert!(builder.scan_queue(&step, &[]).0.is_empty());
         step.now.monotonic_ms += 1;
     }
     let mut view = step.state().ledger().as_ref().clone();
     view.accounts[0].deposited += 40;
     step.record(ChainRecord::ObserveView(view.into()));
     run_round(&mut builder, &mut step, 0);
-    assert_eq!(builder.scan_queue(&step).0, [1, 2]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, [1, 2]);
 }
 
 #[test]
@@ -197,9 +197,9 @@ fn reservation_survives_a_failover_and_a_reset() {
             builder = BatchBuilder::new(step.state());
         }
         builder.reset();
-        assert!(builder.scan_queue(&step).0.is_empty());
+        assert!(builder.scan_queue(&step, &[]).0.is_empty());
         run_round(&mut builder, &mut step, 0);
-        assert_eq!(builder.scan_queue(&step).0, [1]);
+        assert_eq!(builder.scan_queue(&step, &[]).0, [1]);
     }
 }
 
@@ -220,7 +220,7 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
     step.clock.handle_answer(step.now, AccountId(2), 0, 0);
     let mut builder = BatchBuilder::new(step.state());
     accept_payment(&mut step, "fee", 1, Priority::High);
-    assert!(builder.scan_queue(&step).0.is_empty());
+    assert!(builder.scan_queue(&step, &[]).0.is_empty());
 }
 
 #[test]
@@ -250,5 +250,5 @@ fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
     ];
     accept_waiting_payments(&mut builder, &mut step, &payments);
     run_round(&mut builder, &mut step, 0);
-    assert_eq!(builder.scan_queue(&step).0, [1]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, [1]);
 }

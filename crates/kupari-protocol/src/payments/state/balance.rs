@@ -12,7 +12,7 @@ impl MemberState {
 
     /// Returns the sum of the pending payments.
     pub(crate) fn get_pending_amount(&self) -> u128 {
-        let pending = self.payments.outbox.pending();
+        let pending = self.payments.outbox.pending().last();
         pending.map_or(0, |batch| batch.header.outflow - self.chain.cut.get_outflow(self.member))
             + self.payments.omitted_payments.amount
     }

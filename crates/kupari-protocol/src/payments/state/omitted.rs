@@ -1,5 +1,5 @@
-//! The payments of a batch that a seal has omitted. They are in the queue again, but a client may
-//! have seen them as pending. So they keep that status and their funds, and make up the next batch.
+//! The payments of the batches that a seal has omitted. They are in the queue again, but a client may
+//! have seen them as pending. So they keep that status and their funds, and make up the next batches.
 
 use std::collections::BTreeMap;
 
@@ -34,13 +34,13 @@ impl MemberState {
         &self.payments.omitted_payments
     }
 
-    /// Notes that a seal omits the pending batch. One from before a rollback is held instead.
-    pub(crate) fn omit_pending_batch(&mut self) {
+    /// Notes that a seal omits the pending batches. Those from before a rollback are held instead.
+    pub(crate) fn omit_pending_batches(&mut self) {
         let omitted = &mut self.payments.omitted_payments;
-        if let Some(batch) = self.payments.outbox.pending()
-            && omitted.is_enabled
-            && !self.payments.outbox.is_pending_unconfirmed()
-        {
+        if !omitted.is_enabled || self.payments.outbox.is_pending_unconfirmed() {
+            return;
+        }
+        for batch in self.payments.outbox.pending() {
             let sequences = batch.header.first_sequence..;
             for ((queue_index, payment), sequence) in batch.payments.iter().zip(sequences) {
                 omitted.sequences.insert(*queue_index, sequence);

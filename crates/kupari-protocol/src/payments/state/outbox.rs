@@ -1,10 +1,11 @@
 //! The member's own payments between acceptance and their final status.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::Header;
+use kupari_types::{Header, MAX_LOCKED_HEADERS};
 
 use super::queued_ids::QueuedIds;
 use crate::api::PaymentControls;
@@ -13,7 +14,7 @@ use crate::history::AcceptedPayment;
 /// The position of a payment in the order of acceptance.
 pub(crate) type QueueIndex = u64;
 
-/// The one batch that the member may have signed and that is not certified yet.
+/// A batch that the member may have signed and that is not certified yet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingBatch {
     pub header: Header,
@@ -28,7 +29,7 @@ pub(crate) enum Stage {
     Pending { sequence: u64 },
 }
 
-/// The queued payments and the pending batch.
+/// The queued payments and the pending batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_queue)]
 pub(crate) struct Outbox {
@@ -38,8 +39,10 @@ pub(crate) struct Outbox {
     /// The part of `queued_amount` that holds have reserved.
     #[borsh(skip)]
     reserved_amount: u128,
-    pending: Option<PendingBatch>,
-    /// Covers both the queue and the pending batch.
+    /// Each extends the one before, and the first the member's head.
+    #[borsh(serialize_with = "write_pending", deserialize_with = "read_pending")]
+    pending: Vec<PendingBatch>,
+    /// Covers both the queue and the pending batches.
     #[borsh(skip)]
     queue_indexes_by_id: QueuedIds,
     next_queue_index: QueueIndex,
@@ -49,6 +52,16 @@ pub(crate) struct Outbox {
     /// Whether a payment was accepted or failed after the last header was built. Until the next
     /// header, the chain would not reveal a rollback of that change.
     has_unanchored_change: bool,
+}
+
+/// A count of one byte makes this the encoding of the `Option` that data versions 2 to 7 stored.
+fn write_pending(batches: &[PendingBatch], writer: &mut impl io::Write) -> io::Result<()> {
+    u8::try_from(batches.len()).map_err(io::Error::other)?.serialize(writer)?;
+    batches.iter().try_for_each(|batch| batch.serialize(writer))
+}
+
+fn read_pending(reader: &mut impl io::Read) -> io::Result<Vec<PendingBatch>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| PendingBatch::deserialize_reader(reader)).collect()
 }
 
 impl Outbox {
@@ -82,18 +95,25 @@ impl Outbox {
         self.next_queue_index
     }
 
-    pub fn pending(&self) -> Option<&PendingBatch> {
-        self.pending.as_ref()
+    /// Returns the pending batches, oldest first.
+    pub fn pending(&self) -> &[PendingBatch] {
+        &self.pending
+    }
+
+    /// Iterates over the payments of the pending batches, in sequence order.
+    pub fn iter_pending_payments(
+        &self,
+    ) -> impl Iterator<Item = &(QueueIndex, Arc<AcceptedPayment>)> + Clone {
+        self.pending.iter().flat_map(|batch| &batch.payments)
     }
 
     pub fn is_unconfirmed(&self, queue_index: QueueIndex) -> bool {
         self.unconfirmed.contains(&queue_index)
     }
 
-    /// Returns whether the pending batch has a payment from before a rollback.
+    /// Returns whether a pending batch has a payment from before a rollback.
     pub fn is_pending_unconfirmed(&self) -> bool {
-        let mut payments = self.pending.iter().flat_map(|batch| &batch.payments);
-        payments.any(|&(queue_index, _)| self.is_unconfirmed(queue_index))
+        self.iter_pending_payments().any(|&(queue_index, _)| self.is_unconfirmed(queue_index))
     }
 
     pub fn has_unanchored_change(&self) -> bool {
@@ -109,13 +129,12 @@ impl Outbox {
         if let Some(payment) = self.queue.get(&queue_index) {
             return Some((payment, Stage::Queued(queue_index)));
         }
-        let pending = self.pending.as_ref()?;
-        let offset = pending
-            .payments
-            .binary_search_by_key(&queue_index, |(queue_index, _)| *queue_index)
-            .ok()?;
-        let sequence = pending.header.first_sequence + offset as u64;
-        Some((&pending.payments[offset].1, Stage::Pending { sequence }))
+        self.pending.iter().find_map(|pending| {
+            let payments = &pending.payments;
+            let offset = payments.binary_search_by_key(&queue_index, |(index, _)| *index).ok()?;
+            let sequence = pending.header.first_sequence + offset as u64;
+            Some((payments[offset].1.as_ref(), Stage::Pending { sequence }))
+        })
     }
 
     /// Returns the first `limit` queued or pending payments from `boundary` upward or, if
@@ -126,16 +145,20 @@ impl Outbox {
         is_descending: bool,
         limit: usize,
     ) -> Vec<(QueueIndex, &AcceptedPayment)> {
-        let pending = self.pending.as_ref().map_or(&[][..], |batch| &batch.payments);
-        let (below, above) = pending.split_at(pending.partition_point(|entry| entry.0 < boundary));
-        let (pending, queued): (Vec<_>, Vec<_>) = if is_descending {
-            let queued = self.queue.range(..boundary).rev();
-            (below.iter().rev().take(limit).collect(), queued.take(limit).collect())
-        } else {
-            (above.iter().take(limit).collect(), self.queue.range(boundary..).take(limit).collect())
+        let pending = self.pending.iter().flat_map(|batch| {
+            let start = batch.payments.partition_point(|entry| entry.0 < boundary);
+            match is_descending {
+                true => &batch.payments[start.saturating_sub(limit)..start],
+                false => {
+                    &batch.payments[start..batch.payments.len().min(start.saturating_add(limit))]
+                }
+            }
+        });
+        let queued: Vec<_> = match is_descending {
+            true => self.queue.range(..boundary).rev().take(limit).collect(),
+            false => self.queue.range(boundary..).take(limit).collect(),
         };
-        let payments =
-            pending.into_iter().map(|(queue_index, payment)| (queue_index, payment)).chain(queued);
+        let payments = pending.map(|(queue_index, payment)| (queue_index, payment)).chain(queued);
         let mut payments: Vec<_> =
             payments.map(|(&queue_index, it)| (queue_index, it.as_ref())).collect();
         payments.sort_by_key(|&(queue_index, _)| queue_index.abs_diff(boundary));
@@ -217,31 +240,31 @@ impl Outbox {
         salt_seed: [u8; 16],
         queue_indexes: &[QueueIndex],
     ) {
-        assert!(self.pending.is_none(), "a member has at most one uncertified batch");
+        assert!(self.pending.len() < MAX_LOCKED_HEADERS, "the pending batches fit a window");
         let payments = queue_indexes
             .iter()
             .map(|&queue_index| (queue_index, self.dequeue(queue_index)))
             .collect();
         // A seal may drop a skip, even a certified one.
         self.has_unanchored_change &= header.is_skip() && !header.is_version_1();
-        self.pending = Some(PendingBatch { header, salt_seed, payments });
+        self.pending.push(PendingBatch { header, salt_seed, payments });
     }
 
-    pub(crate) fn requeue_batch(&mut self) {
-        for (queue_index, payment) in
-            self.pending.take().into_iter().flat_map(|batch| batch.payments)
-        {
+    /// Returns the payments of all pending batches after the first `kept_count` to the queue.
+    pub(crate) fn requeue_batches(&mut self, kept_count: usize) {
+        let batches = self.pending.split_off(kept_count);
+        for (queue_index, payment) in batches.into_iter().flat_map(|batch| batch.payments) {
             self.enqueue(queue_index, payment);
         }
     }
 
-    /// Removes the pending batch if it is `certified`.
-    pub(crate) fn take_certified(&mut self, certified: &Header) -> Option<PendingBatch> {
-        let batch = self.pending.take_if(|batch| batch.header == *certified)?;
+    /// Removes the first pending batch, which is certified.
+    pub(crate) fn take_certified(&mut self) -> PendingBatch {
+        let batch = self.pending.remove(0);
         for (queue_index, payment) in &batch.payments {
             self.unconfirmed.remove(queue_index);
             self.queue_indexes_by_id.remove(*queue_index, payment);
         }
-        Some(batch)
+        batch
     }
 }

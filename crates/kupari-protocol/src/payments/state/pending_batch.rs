@@ -1,4 +1,4 @@
-//! What a new head of the member's own chain does to its pending batch.
+//! What a new head of the member's own chain does to its pending batches.
 
 use kupari_types::Head;
 
@@ -6,35 +6,66 @@ use crate::history::{HistoryBody, SentBatch};
 use crate::state::{HistorySink, MemberState};
 
 impl MemberState {
-    /// Saves the pending batch if `head` certifies it, and otherwise returns it to the queue.
-    /// Returns whether it was saved.
-    pub(crate) fn finish_pending_batch(
+    /// Saves the pending batches that `head` certifies, and returns whether there were any. Its descendants stay
+    /// pending, and all other batches return to the queue.
+    pub(crate) fn finish_pending_batches(
         &mut self,
         head: &Head,
         is_known_seal: bool,
         history: &mut HistorySink<'_>,
     ) -> bool {
-        let pending = self.payments.outbox.pending();
-        let executed = pending.and_then(|pending| head.certify_previous(&pending.header));
-        let head = executed.as_ref().unwrap_or(head);
-        let header = head.header();
-        let Some(batch) = self.payments.outbox.take_certified(header) else {
-            if is_known_seal {
-                self.omit_pending_batch();
-            }
-            self.payments.outbox.requeue_batch();
-            if is_known_seal {
+        let heads = self.certify_pending_batches(head);
+        heads.iter().for_each(|head| self.save_first_batch(head, history));
+        let is_saved = !heads.is_empty();
+        if head.header().is_seal() && (is_saved || is_known_seal) {
+            if is_known_seal || !self.payments.outbox.pending().is_empty() {
                 self.payments.outbox.note_change();
             }
-            // If the chain is ahead of the disks and contains the pending payments, `outgoing` now
-            // lags the cut, which holds them in the queue until their payees return their ids.
-            return false;
-        };
+            self.omit_pending_batches();
+        } else if is_saved {
+            return true;
+        }
+        // If the chain is ahead of the disks and contains the pending payments, `outgoing` now
+        // lags the cut, which holds them in the queue until their payees return their ids.
+        self.payments.outbox.requeue_batches(0);
+        is_saved
+    }
+
+    /// Returns the number of pending batches, from the first, that the member has also locked.
+    pub(crate) fn count_locked_pending_batches(&self) -> usize {
+        let locks = &self.get_locked_chain(self.member).batches;
+        let pairs = self.payments.outbox.pending().iter().zip(locks);
+        pairs.take_while(|(pending, lock)| pending.header == *lock.header()).count()
+    }
+
+    /// Returns a head for each pending batch up to the one that `head` is, or that its seal has executed last.
+    fn certify_pending_batches(&mut self, head: &Head) -> Vec<Head> {
+        let (mut heads, mut signatures) =
+            (Vec::<Head>::new(), std::mem::take(&mut self.chain.ancestor_signatures));
+        for pending in self.payments.outbox.pending().iter().rev() {
+            heads.extend(match heads.last() {
+                Some(child) => {
+                    // The ledger's certificate replaces the signatures of the batches that it executes.
+                    let signature =
+                        signatures.pop().or(child.is_from_ledger().then_some(child.signature));
+                    let signature = signature.expect("SetAncestorSignatures precedes the head");
+                    child.certify_parent(&pending.header, signature)
+                }
+                None if pending.header == *head.header() => Some(head.clone()),
+                None => head.certify_previous(&pending.header),
+            });
+        }
+        heads.reverse();
+        heads
+    }
+
+    fn save_first_batch(&mut self, head: &Head, history: &mut HistorySink<'_>) {
+        let batch = self.payments.outbox.take_certified();
         for (_, payment) in &batch.payments {
             let (payee, amount) = (payment.request.payee, payment.request.amount);
             let certified_total = self.chain.cut.get_totals(self.member).get(payee);
             self.chain.outgoing[payee.index()].extend(
-                header.next_sequence(),
+                batch.header.next_sequence(),
                 amount,
                 certified_total,
             );
@@ -49,6 +80,5 @@ impl MemberState {
                 })
             });
         }
-        true
     }
 }

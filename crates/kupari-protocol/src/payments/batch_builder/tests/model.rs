@@ -86,7 +86,7 @@ impl Simulation {
     /// A batched payment leaves the queue, and its amount is subtracted from the deposits.
     fn scan_queues(&mut self, seed: u64) {
         self.model.scan_queue();
-        for queue_index in self.builder.scan_queue(&self.step).0 {
+        for queue_index in self.builder.scan_queue(&self.step, &[]).0 {
             let amount = self.model.paid_amounts.get(&queue_index);
             let amount = *amount.unwrap_or_else(|| panic!("seed {seed}: {queue_index} is paid"));
             self.add_funds(-i128::from(amount));
