@@ -117,9 +117,14 @@ impl IntervalClock {
     /// Returns whether answers that could correct the timestamp are still expected after the start.
     pub fn is_timestamp_provisional(&self, now: Time) -> bool {
         let count_members = || 1 + self.samples[..self.ledger.index()].iter().flatten().count();
+        // So many answers give a bound, unless more clocks are wrong than the fault model allows.
+        let is_tied = || {
+            count_members() >= 2 * self.min_vote_count - 1
+                && self.tally.get_interval(now).get_width_ms() > MAX_SYNCHRONIZED_WIDTH_MS
+        };
         self.start_tally.is_some()
             && self.get_interval(now).get_width_ms() > TARGET_WIDTH_MS
-            && count_members() < self.quorum_size
+            && (count_members() < self.quorum_size || is_tied())
     }
 
     /// Returns whether a default expiry may count from the timestamp.

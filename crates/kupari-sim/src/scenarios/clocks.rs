@@ -135,6 +135,10 @@ impl Simulation {
         };
         let index = self.add_payment(1, options);
         self.run_for(1_000)?;
+        // The call may be one that waits for a second.
+        self.wait_for("the acceptance", |simulation| {
+            simulation.get_payment_status(index).is_some()
+        })?;
         assert!(matches!(self.get_payment_status(index), Some(PaymentStatus::Queued { .. })));
         self.crash_member(PAYER);
         Ok(index)
