@@ -1,6 +1,7 @@
 //! Verification against the committee's keys, which are decoded once.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::{MultiPoint, min_sig as bls};
@@ -20,7 +21,26 @@ struct MemberKeys {
     endorsement_key: bls::PublicKey,
 }
 
-pub(crate) struct PublicKeys(Vec<MemberKeys>);
+pub(crate) struct PublicKeys {
+    members: Vec<MemberKeys>,
+    /// The sum of all endorsement keys, unless there is none.
+    endorsement_key_sum: Option<bls::AggregatePublicKey>,
+}
+
+/// The negated generator of G2, which is the public key of the secret key -1.
+static NEGATED_GENERATOR: LazyLock<bls::PublicKey> = LazyLock::new(|| {
+    let mut secret = [0; 32];
+    secret[31] = 1;
+    let generator = bls::SecretKey::from_bytes(&secret).expect("1 is a valid key").sk_to_pk();
+    let generator = bls::AggregatePublicKey::from_public_key(&generator);
+    let mut negated = generator;
+    (0..2).for_each(|_| negated.sub_aggregate(&generator));
+    negated.to_public_key()
+});
+
+fn add_keys(keys: Vec<bls::PublicKey>) -> Option<bls::AggregatePublicKey> {
+    (!keys.is_empty()).then(|| keys.add())
+}
 
 impl PublicKeys {
     pub(crate) fn decode(members: &[MemberRecord]) -> Result<Self, GenesisError> {
@@ -35,7 +55,23 @@ impl PublicKeys {
             decode_keys(member)
                 .ok_or_else(|| GenesisError::InvalidKey { member: member.name.clone() })
         };
-        members.iter().map(decode_member).collect::<Result<_, _>>().map(Self)
+        let members: Vec<_> = members.iter().map(decode_member).collect::<Result<_, _>>()?;
+        let endorsement_key_sum =
+            add_keys(members.iter().map(|keys| keys.endorsement_key).collect());
+        Ok(Self { members, endorsement_key_sum })
+    }
+
+    /// Returns the sum of the keys of `signers`, unless there is none or one is unknown. A quorum is
+    /// twice as large as the rest, so it takes half the time to subtract the rest from the sum of all.
+    fn add_endorsement_keys(&self, signers: &MemberSet) -> Option<bls::PublicKey> {
+        let is_majority = 2 * signers.len() > self.members.len();
+        self.members.get(signers.iter().last()?.index())?;
+        let accounts = (0..).map(AccountId).zip(&self.members);
+        let terms = accounts.filter(|&(account, _)| signers.contains(account) != is_majority);
+        let partial_sum = add_keys(terms.map(|(_, keys)| keys.endorsement_key).collect());
+        let mut sum = if is_majority { self.endorsement_key_sum } else { partial_sum }?;
+        partial_sum.iter().filter(|_| is_majority).for_each(|absent| sum.sub_aggregate(absent));
+        Some(sum.to_public_key())
     }
 
     /// Returns the sum of the keys of `signers`, and `aggregate` as a point of the right subgroup.
@@ -44,12 +80,11 @@ impl PublicKeys {
         signers: &MemberSet,
         aggregate: &Endorsement,
     ) -> Option<(bls::PublicKey, bls::Signature)> {
-        let keys = signers.iter().map(|signer| Some(self.0.get(signer.index())?.endorsement_key));
-        let keys = keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())?;
+        let key = self.add_endorsement_keys(signers)?;
         // `sig_validate` checks the subgroup and, with this flag, rejects infinity. The keys were
         // validated at registration, and the pairing check rejects a sum at infinity.
         let signature = bls::Signature::sig_validate(&aggregate.0, true).ok()?;
-        Some((keys.add().to_public_key(), signature))
+        Some((key, signature))
     }
 
     /// Returns the sum of `z * (R + k * A - s * B)` over `items`, with a random 128-bit `z` for each,
@@ -66,7 +101,7 @@ impl PublicKeys {
         let mut points = Vec::with_capacity(2 * items.len() + 1);
         let (mut base_scalar, mut key_scalars) = (Scalar::ZERO, BTreeMap::new());
         for (signer, message, signature) in items {
-            let keys = self.0.get(signer.index())?;
+            let keys = self.members.get(signer.index())?;
             let (r_bytes, s_bytes) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
             let s = Scalar::from_canonical_bytes(s_bytes).into_option()?;
             let hash = Sha512::new_with_prefix(r_bytes).chain_update(keys.signing_key.0);
@@ -79,7 +114,7 @@ impl PublicKeys {
             points.push(CompressedEdwardsY(r_bytes).decompress()?);
         }
         scalars.extend(key_scalars.values());
-        points.extend(key_scalars.keys().map(|&index| self.0[index].signing_point));
+        points.extend(key_scalars.keys().map(|&index| self.members[index].signing_point));
         scalars.push(base_scalar);
         points.push(ED25519_BASEPOINT_POINT);
         Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
@@ -91,7 +126,7 @@ impl Verifier for PublicKeys {
         match items {
             [] => true,
             [(signer, message, signature)] => self
-                .0
+                .members
                 .get(signer.index())
                 .is_some_and(|keys| keys.signing_key.verify(message, signature)),
             _ => self
@@ -107,8 +142,16 @@ impl Verifier for PublicKeys {
         aggregate: &Endorsement,
     ) -> bool {
         self.decode_aggregate(signers, aggregate).is_some_and(|(key, signature)| {
-            signature.fast_aggregate_verify_pre_aggregated(false, &message.0, ENDORSEMENT_TAG, &key)
-                == BLST_SUCCESS
+            // e(H(message), key) * e(signature, -generator) = 1, with one Miller loop for both factors.
+            // `aggregate` rejects a key at infinity.
+            let mut pairing = blst::Pairing::new(true, ENDORSEMENT_TAG);
+            let key = blst::blst_p2_affine::from(key);
+            if pairing.aggregate(&key, false, &(), false, &message.0, &[]) != BLST_SUCCESS {
+                return false;
+            }
+            pairing.raw_aggregate((&*NEGATED_GENERATOR).into(), (&signature).into());
+            pairing.commit();
+            pairing.finalverify(None)
         })
     }
 
