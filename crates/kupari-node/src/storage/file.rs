@@ -27,6 +27,8 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) struct DataFile {
     file: File,
     path: PathBuf,
+    /// The device and the inode.
+    identity: (u64, u64),
 }
 
 impl DataFile {
@@ -42,7 +44,8 @@ impl DataFile {
 
     fn open_with(path: &Path, options: &OpenOptions) -> io::Result<Self> {
         let file = options.open(path).map_err(describe_error("open", path))?;
-        Ok(Self { file, path: path.to_owned() })
+        let metadata = file.metadata().map_err(describe_error("inspect", path))?;
+        Ok(Self { file, path: path.to_owned(), identity: (metadata.dev(), metadata.ino()) })
     }
 
     /// Bypasses the page cache where the file system supports that. From here on, offsets and
@@ -75,13 +78,18 @@ impl DataFile {
     /// Fails unless the path still names this file, which has at least `min_length` bytes. Writes to
     /// a removed or replaced file succeed, but the next start does not find them.
     pub fn check_in_place(&self, min_length: u64) -> io::Result<()> {
-        let (open, named) = (self.read_metadata()?, inspect_required_file(&self.path)?);
-        if (open.dev(), open.ino()) != (named.dev(), named.ino()) {
+        self.inspect_in_place(min_length).map(drop)
+    }
+
+    /// Like [`Self::check_in_place`], and returns the file's metadata.
+    pub fn inspect_in_place(&self, min_length: u64) -> io::Result<Metadata> {
+        let named = inspect_required_file(&self.path)?;
+        if (named.dev(), named.ino()) != self.identity {
             Err(create_external_change_error(&self.path, "replaced"))
-        } else if open.len() < min_length {
+        } else if named.len() < min_length {
             Err(create_external_change_error(&self.path, "truncated"))
         } else {
-            Ok(())
+            Ok(named)
         }
     }
 

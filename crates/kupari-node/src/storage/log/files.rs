@@ -121,9 +121,10 @@ impl LogFiles {
         borsh::to_writer(&mut *payload, writes)?;
         header.copy_from_slice(&FrameHeader::new(self.generation, payload).encode(self.offset));
         self.file.write_at(bytes, write_start)?;
-        self.modified_at = self.file.read_metadata()?.modified()?;
-        self.check_tail(bytes, write_start)?;
         self.file.sync()?;
+        // Some file systems set this time at the sync.
+        self.modified_at = self.file.inspect_in_place(write_end)?.modified()?;
+        self.check_tail(bytes, write_start)?;
 
         let blocks = &bytes[..(frame_end - write_start) as usize];
         self.checksum.update(&blocks[self.partial_block.len()..]);
@@ -136,14 +137,13 @@ impl LogFiles {
         Ok(())
     }
 
-    /// Reads back the `bytes` just written at `write_start`, and the block before them. The write's
+    /// Reads back the `bytes` just written at `write_start`, and the block before them. The commit's
     /// modification time hides a concurrent overwrite, but any older copy of the file lacks its end.
     fn check_tail(&self, bytes: &[u8], write_start: u64) -> io::Result<()> {
         let (mut buffer, previous_length) = (AlignedBuffer::default(), self.previous_block.len());
         let contents = buffer.allocate_zeroed(previous_length + bytes.len());
-        self.file.check_in_place(write_start + bytes.len() as u64)?;
         match self.file.read_at(contents, write_start - previous_length as u64) {
-            // It is no evidence of an overwrite, and the sync decides whether the write is durable.
+            // It is no evidence of an overwrite, and the sync has made the write durable.
             Err(error) if is_media_error(&error) => return Ok(()),
             result => result?,
         }
@@ -159,15 +159,19 @@ impl LogFiles {
     }
 
     /// Fails if the next start would not find every frame, because another process has removed,
-    /// replaced or overwritten a file.
+    /// replaced or overwritten the current file. [`Self::append_frame`] checks the same.
     pub fn check_in_place(&mut self) -> io::Result<()> {
-        inspect_required_file(&self.directory.join(LOG_FILES[1 - self.file_index]))?;
         self.file.check_in_place(self.offset)?;
         self.check_contents()
     }
 
+    /// Fails if another process has removed the file of the next generation.
+    pub fn check_other_file(&self) -> io::Result<()> {
+        inspect_required_file(&self.directory.join(LOG_FILES[1 - self.file_index])).map(drop)
+    }
+
     /// Reads the generation again if the file's modification time has changed since the last write.
-    /// That time alone proves nothing, because some file systems set it at the sync.
+    /// That time alone proves nothing, because a backup tool may set it.
     fn check_contents(&mut self) -> io::Result<()> {
         let modified_at = self.file.read_metadata()?.modified()?;
         if modified_at == self.modified_at {

@@ -79,7 +79,7 @@ impl LogWriter {
             };
             group.extend(receiver.try_iter().take(QUEUE_CAPACITY).flatten());
             let start_time = Instant::now();
-            if let Err(error) = self.commit_group(&group).and_then(|()| self.check_files()) {
+            if let Err(error) = self.commit_group(&group).and_then(|()| self.check_other_files()) {
                 return report(Err(self.handle_error(error)));
             }
             if let Some(metrics) = &self.metrics {
@@ -93,6 +93,11 @@ impl LogWriter {
     /// A synced write is durable only if the next start opens the same files.
     fn check_files(&mut self) -> io::Result<()> {
         self.files.check_in_place()?;
+        self.check_other_files()
+    }
+
+    fn check_other_files(&self) -> io::Result<()> {
+        self.files.check_other_file()?;
         self.history_file.check_in_place()?;
         self.end_record.check_in_place()
     }
