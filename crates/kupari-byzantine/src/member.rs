@@ -173,8 +173,8 @@ impl Member {
                         self.ledger.query_time(nonce);
                         continue;
                     }
-                    Effect::CheckPage(check) => {
-                        core.node.handle(now, Input::PageChecked(check.run()))?;
+                    Effect::RunTask(task) => {
+                        core.node.handle(now, Input::TaskCompleted(task.run()))?;
                         deadline_ms = 0;
                         continue;
                     }

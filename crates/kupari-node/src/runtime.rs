@@ -3,6 +3,7 @@
 mod driver;
 mod entry_fetcher;
 mod requeue;
+mod tasks;
 
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -24,6 +25,7 @@ use tracing::{error, info};
 
 use self::driver::Driver;
 use self::entry_fetcher::{request_entry, serve_entry_requests};
+use self::tasks::{PoolHandles, TaskPools};
 use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
@@ -38,8 +40,6 @@ const LAG_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
 /// How long an exit waits for each runtime's blocking work, such as name resolution.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Verifies receipts about as fast as the core stores them. Each thread keeps a few MB of heap.
-const PAGE_CHECK_THREAD_COUNT: usize = 2;
 
 /// Runs the node that `config_file` describes until SIGTERM or SIGINT.
 pub fn run_node(config_file: &Path) -> Result<()> {
@@ -52,15 +52,11 @@ pub fn run_node(config_file: &Path) -> Result<()> {
         .thread_name("api")
         .enable_all()
         .build()?;
-    // Only its blocking pool is used, whose threads exist while they have work.
-    let check_runtime = Builder::new_current_thread()
-        .max_blocking_threads(PAGE_CHECK_THREAD_COUNT)
-        .thread_name("page-check")
-        .build()?;
+    let task_pools = TaskPools::new()?;
     let result = core_runtime.block_on(serve_until_signal(
         config,
         api_runtime.handle(),
-        check_runtime.handle().clone(),
+        task_pools.get_handles(),
     ));
     api_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     core_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
@@ -70,7 +66,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
 async fn serve_until_signal(
     config: Config,
     api_runtime: &Handle,
-    check_runtime: Handle,
+    task_pools: PoolHandles,
 ) -> Result<()> {
     // Before anything slow, because an unhandled SIGHUP ends the process.
     let hangups = signal(SignalKind::hangup())?;
@@ -116,7 +112,7 @@ async fn serve_until_signal(
         routes,
         handle,
         backend,
-        check_runtime,
+        task_pools,
         directory_lock: None,
         lag_reporter: None,
         heartbeat_sender: None,
@@ -149,8 +145,7 @@ struct Host {
     routes: watch::Receiver<Routes>,
     handle: NodeHandle,
     backend: HandleBackend,
-    /// Runs the core's page checks.
-    check_runtime: Handle,
+    task_pools: PoolHandles,
     /// Keeps `kupari restore` out during a fault too.
     directory_lock: Option<LockedDirectory>,
     /// A node with a fault lags too.

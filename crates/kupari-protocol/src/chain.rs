@@ -10,6 +10,7 @@ pub(crate) mod ledger_cut;
 pub(crate) mod message;
 pub(crate) mod named_blocks;
 pub(crate) mod pacemaker;
+pub(crate) mod preverifier;
 pub(crate) mod recent;
 pub(crate) mod record;
 pub(crate) mod released;
@@ -26,6 +27,7 @@ use kupari_types::{AccountId, CertificateVerifier};
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
 use self::named_blocks::NamedBlocks;
+use self::preverifier::Preverifier;
 use self::recent::RecentBatches;
 use self::view_age::ViewAge;
 use crate::safety::Voter;
@@ -42,6 +44,7 @@ pub(crate) struct Chain {
     pub named_blocks: NamedBlocks,
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
+    pub preverifier: Preverifier,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
     pub refused_indexes: BTreeMap<AccountId, u64>,
     /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
@@ -58,6 +61,7 @@ impl Chain {
             named_blocks: NamedBlocks::default(),
             fetch_queue: FetchQueue::default(),
             verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
+            preverifier: Preverifier::default(),
             refused_indexes: BTreeMap::new(),
             unfunded_indexes: BTreeMap::new(),
         }

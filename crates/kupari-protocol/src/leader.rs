@@ -4,6 +4,7 @@
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers. This module
 //! only creates the domains, fixes their order within a step, and passes what one returns to the next.
 
+mod certificates;
 mod dispatch;
 mod jobs;
 mod link_reports;
@@ -48,6 +49,7 @@ use crate::step::ledger_clock::LedgerClock;
 use crate::step::{Step, StepOptions};
 use crate::watcher::SettlementStall;
 use crate::{Effect, migration};
+use certificates::CertificateQueue;
 use jobs::JobQueue;
 
 pub(crate) struct Leader {
@@ -64,6 +66,7 @@ pub(crate) struct Leader {
     seals: Seals,
     clients: Clients,
     jobs: JobQueue,
+    certificates: CertificateQueue,
     settlement_stall: Option<SettlementStall>,
 }
 
@@ -94,6 +97,7 @@ impl Leader {
             failed_id_importer: FailedIdImporter::default(),
             clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
+            certificates: CertificateQueue::default(),
             settlement_stall: None,
             step,
         }

@@ -30,7 +30,7 @@ use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::Leader;
 use crate::message::{Bundle, NodeMessage, PeerMessage};
-use crate::node_io::{Effect, Input, Origin, SiblingMessage};
+use crate::node_io::{Effect, Input, Origin, SiblingMessage, TaskOutput};
 use crate::payments::id_registry::IdRegistry;
 use crate::state::{Committed, HistorySink, MemberState};
 use crate::step::StepOptions;
@@ -99,7 +99,7 @@ pub struct Node<H> {
     applied_index: u64,
     history_end: HistoryPosition,
     history: H,
-    /// The log size at which the next snapshot is taken.
+    /// The log size at which the next snapshot is taken, or the maximum while one is being encoded.
     snapshot_threshold: usize,
     feed_stalls: FeedStalls,
     leader: Option<Leader>,
@@ -300,11 +300,7 @@ impl<H: HistoryStore> Node<H> {
                     leader.handle_settlements(list);
                 }
             }
-            Input::PageChecked(checked) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_checked_page(checked);
-                }
-            }
+            Input::TaskCompleted(result) => self.handle_task_output(result.0),
             Input::WritesCompleted { count } => {
                 self.replica.handle_writes_completed(count);
                 if self.reset_write_count.take_if(|needed| *needed <= count).is_some() {
@@ -442,6 +438,15 @@ impl<H: HistoryStore> Node<H> {
         self.now = now;
         if let Some(leader) = &mut self.leader {
             leader.set_time(now);
+        }
+    }
+
+    fn handle_task_output(&mut self, output: TaskOutput) {
+        match (output, &mut self.leader) {
+            (TaskOutput::Snapshot { position, state }, _) => self.finish_snapshot(position, state),
+            (TaskOutput::Verdict(verdict), Some(leader)) => leader.handle_verdict(verdict),
+            (TaskOutput::CheckedPage(checked), Some(leader)) => leader.handle_checked_page(checked),
+            (TaskOutput::Verdict(_) | TaskOutput::CheckedPage(_), None) => {}
         }
     }
 

@@ -1,5 +1,7 @@
 //! What goes into a [`Node`](crate::Node) and what comes out.
 
+mod task;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,10 +14,11 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList
 
 use crate::WitnessTable;
 use crate::api::{Request, RequestError, RequestId, Response};
-use crate::feed::page_check::{CheckedPage, PageCheck};
 use crate::history::{HistoryEntry, HistoryPosition};
 use crate::message::{PeerMessage, WitnessMessage};
 use crate::watcher::LedgerLinkEvent;
+pub use task::{Task, TaskResult};
+pub(crate) use task::{TaskInput, TaskOutput};
 
 /// Something that happened outside the node.
 #[derive(Clone, Debug)]
@@ -51,8 +54,8 @@ pub enum Input {
     LedgerTime(TimeAnswer),
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
-    /// The result of an [`Effect::CheckPage`] of this run.
-    PageChecked(CheckedPage),
+    /// The result of an [`Effect::RunTask`] of this run.
+    TaskCompleted(TaskResult),
     /// The latest [`Effect::StoreWitnessTable`] of this run is durable.
     WitnessTableStored,
     /// The verified answer to an [`Effect::FetchSettlements`].
@@ -92,8 +95,8 @@ pub enum Effect {
     ProbeSibling(ReplicaId),
     /// Atomically replaces the stored table. No other follows before [`Input::WitnessTableStored`].
     StoreWitnessTable(WitnessTable),
-    /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.
-    CheckPage(PageCheck),
+    /// Runs the task on any thread. Each result must come back as [`Input::TaskCompleted`], in any order.
+    RunTask(Task),
     /// Asks the ledger for settlements. The node repeats this until it gets [`Input::Settlements`].
     FetchSettlements(SettlementQuery),
 }

@@ -40,6 +40,8 @@ pub(crate) struct Log {
     slots: VecDeque<Slot>,
     applied_index: u64,
     committed_index: u64,
+    /// The entries after this index are kept for a snapshot that is being encoded.
+    compaction_index: Option<u64>,
     /// Entries up to this index have been handed to the disk.
     written_index: u64,
     durable_index: u64,
@@ -200,7 +202,8 @@ impl Log {
     /// Frees applied entries. A follower still needs those after `retained_index`.
     pub fn set_applied_index(&mut self, index: u64, retained_index: u64) {
         self.applied_index = index.clamp(self.applied_index, self.committed_index);
-        while self.base.index < self.applied_index.min(self.written_index) {
+        let free_index = self.compaction_index.unwrap_or(self.applied_index);
+        while self.base.index < free_index.min(self.written_index) {
             let first_index = self.base.index + 1;
             let limit = if first_index > retained_index {
                 MAX_TAIL_BYTES + self.install_bytes
@@ -238,10 +241,17 @@ impl Log {
         Write::Append { first_index, entries, committed_index: self.committed_index }
     }
 
-    /// Returns the write that replaces the applied entries on disk by `state`.
-    pub fn compact(&mut self, state: Bytes, now_ms: u64) -> Write {
-        let (snapshot, entries) = self.create_snapshot(state);
-        self.rewrite_disk(Some(snapshot), entries, now_ms)
+    /// Returns the position of the applied index, and keeps the entries after it.
+    pub fn begin_compaction(&mut self) -> Position {
+        self.compaction_index = Some(self.applied_index);
+        self.get_position(self.applied_index)
+    }
+
+    /// Returns the write that replaces the entries on disk up to `snapshot`, if its compaction is open.
+    pub fn finish_compaction(&mut self, snapshot: Snapshot, now_ms: u64) -> Option<Write> {
+        let index = self.compaction_index.take_if(|index| *index == snapshot.position.index)?;
+        (self.get_position(index) == snapshot.position)
+            .then(|| self.rewrite_disk(Some(snapshot), self.copy_entries(index, u64::MAX), now_ms))
     }
 
     /// Replaces the whole log, and returns the write that does the same on disk.
@@ -252,6 +262,7 @@ impl Log {
         now_ms: u64,
     ) -> Write {
         self.load(snapshot.as_ref(), &entries);
+        self.compaction_index = None;
         self.invalidate_disk_after(0);
         self.rewrite_disk(snapshot, entries, now_ms)
     }

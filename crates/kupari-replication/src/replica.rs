@@ -46,7 +46,7 @@ use self::rollback::LogOrigin;
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
-use crate::{Config, Entry, Message, Position, StoredLog, Term, WitnessRequest, Write};
+use crate::{Config, Entry, Message, Position, Snapshot, StoredLog, Term, WitnessRequest, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
 const IDLE_DEADLINE_MS: u64 = 60_000;
@@ -311,10 +311,24 @@ impl Replica {
         self.log.get_written_bytes()
     }
 
-    /// Replaces the applied entries on disk by `state`, the state machine at the applied index.
-    pub fn compact(&mut self, state: Bytes) {
-        let write = self.log.compact(state, self.disk_clock.get_ms());
+    /// Returns the position of the applied index, whose state the caller may take its time to encode.
+    pub fn begin_compaction(&mut self) -> Position {
+        self.log.begin_compaction()
+    }
+
+    /// Replaces the entries on disk up to `position` by `state`, the state machine at that position.
+    /// Returns false if the log was replaced, or another compaction began, in the meantime.
+    pub fn finish_compaction(&mut self, position: Position, state: Bytes) -> bool {
+        let now_ms = self.disk_clock.get_ms();
+        let Some(write) = self.log.finish_compaction(Snapshot { position, state }, now_ms) else {
+            return false;
+        };
         self.outputs.push_back(Output::Write(write));
+        // A snapshot lowers the committed index on disk to its own.
+        if self.log.get_committed_index() > position.index {
+            self.outputs.push_back(Output::Write(self.log.create_append(now_ms)));
+        }
+        true
     }
 
     /// Returns the number of voters that must acknowledge a write or a round.

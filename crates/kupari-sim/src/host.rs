@@ -25,7 +25,8 @@ const MAX_IDLE_STEP_COUNT: u32 = 5_000;
 /// tends to assume that nothing happens between two such steps.
 const UNFINISHED_STEP_STALL_PROBABILITY: f64 = 0.2;
 /// Long enough for results to overtake each other, and for the cut to change meanwhile.
-const MAX_PAGE_CHECK_MS: u64 = 50;
+const MAX_BACKGROUND_TASK_MS: u64 = 50;
+const MAX_URGENT_TASK_MS: u64 = 2;
 
 /// An index into [`Simulation::hosts`].
 pub(crate) type HostId = usize;
@@ -328,10 +329,14 @@ impl Simulation {
                 self.report.increment("fetch of the ledger's heads");
                 self.send_ledger_update(id.host, &head_indexes);
             }
-            Effect::CheckPage(check) => {
-                self.report.increment("page checked outside a step");
-                let input = Box::new(Input::PageChecked(check.run()));
-                let delay_ms = self.rng.random_range(0..=MAX_PAGE_CHECK_MS);
+            Effect::RunTask(task) => {
+                let (name, max_delay_ms) = match task.is_urgent() {
+                    true => ("urgent task", MAX_URGENT_TASK_MS),
+                    false => ("background task", MAX_BACKGROUND_TASK_MS),
+                };
+                self.report.increment(name);
+                let input = Box::new(Input::TaskCompleted(task.run()));
+                let delay_ms = self.rng.random_range(0..=max_delay_ms);
                 self.queue.schedule(delay_ms, Event::Deliver(id, input));
             }
             Effect::ProbeSibling(replica) => self.probe_sibling(id, replica),

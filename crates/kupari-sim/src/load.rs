@@ -308,7 +308,12 @@ impl LoadSimulation {
                         self.now_ms + self.links.replicate_bytes(index, byte_count);
                 }
             }
-            Effect::CheckPage(check) => member.inbox.push(Input::PageChecked(check.run())),
+            Effect::RunTask(task) => {
+                let input = Input::TaskCompleted(task.run());
+                let cost_us = compute_step_us(take_operation_counts(), 1);
+                let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
+                self.delayed_inputs.schedule(end_ms - self.now_ms, (index, input));
+            }
             Effect::Respond { id, result } => {
                 member.feed_request_id.take_if(|feed_id| *feed_id == id);
                 let Ok(Response::Events { events, .. }) = result else { return };

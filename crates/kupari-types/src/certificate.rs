@@ -280,6 +280,19 @@ impl CertificateVerifier {
         Ok(Self { verified, ..Self::new(self.membership.clone(), self.capacity) })
     }
 
+    /// Takes over the certificates that `other`, a verifier of the same network, has found valid.
+    pub fn merge(&mut self, other: &Self) {
+        self.pairing_count += other.pairing_count;
+        self.insert_digests(other.verified.iter().copied());
+    }
+
+    fn insert_digests(&mut self, digests: impl ExactSizeIterator<Item = Digest>) {
+        if self.verified.len() + digests.len() > self.capacity {
+            self.verified.clear();
+        }
+        self.verified.extend(digests.take(self.capacity));
+    }
+
     /// Checks the unknown ones among `certificates` as one batch.
     fn verify_certificates<'a>(
         &mut self,
@@ -292,10 +305,7 @@ impl CertificateVerifier {
             .collect();
         self.pairing_count += unknown.len() as u64;
         Certificate::verify_all(&Vec::from_iter(unknown.values().copied()), &self.membership)?;
-        if self.verified.len() + unknown.len() > self.capacity {
-            self.verified.clear();
-        }
-        self.verified.extend(unknown.into_keys().take(self.capacity));
+        self.insert_digests(unknown.into_keys());
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, Certificate, FairShare, MerkleTree, Usage};
+use kupari_types::{AccountId, Batch, Certificate, Digest, FairShare, MerkleTree, Usage};
 
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
@@ -138,6 +138,12 @@ impl Endorser {
         }
     }
 
+    /// Returns whether a certificate of `root` would be verified, because it has a batch to apply.
+    pub fn awaits_certificate(&self, step: &Step, root: &Digest) -> bool {
+        let mut bundles = self.bundles.iter().filter(|held| held.tree.root() == *root);
+        bundles.any(|held| !held.bundle.batches.iter().all(|batch| step.is_applied(batch)))
+    }
+
     fn iter_from(&self, aggregator: AccountId) -> impl Iterator<Item = &HeldBundle> {
         self.bundles.iter().filter(move |held| held.aggregator == aggregator)
     }
@@ -204,7 +210,10 @@ impl Endorser {
                 && !step.peers.is_banned(held.aggregator, now_ms)
         });
         self.limit_memory(step, ranking);
-        if chain.get_endorsement_blocker(step).is_some() || step.is_backlogged() {
+        if chain.get_endorsement_blocker(step).is_some()
+            || step.is_backlogged()
+            || chain.preverifier.is_running()
+        {
             return;
         }
         let mut best = None;
@@ -226,8 +235,14 @@ impl Endorser {
             }
         }
         let Some((is_expected, _, index)) = best else { return };
-        step.wake_at(0);
         let held = &mut self.bundles[index];
+        if is_expected
+            && held.aggregator != step.member
+            && !chain.preverifier.poll_signatures(step, &held.bundle.batches)
+        {
+            return;
+        }
+        step.wake_at(0);
         let is_endorsed =
             held.examine(step, chain, is_expected).unwrap_or_else(|InvalidData(reason)| {
                 step.ban(held.aggregator, reason);

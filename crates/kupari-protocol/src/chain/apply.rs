@@ -150,7 +150,7 @@ fn apply_heads(
     };
     let unlocked =
         batches.iter().map(|(batch, _)| batch.as_ref()).filter(|batch| !is_locked(batch));
-    if !Batch::verify_signatures(&step.membership, unlocked) {
+    if !chain.preverifier.verify_signatures(step, unlocked) {
         return Err(InvalidData("invalid payer signature"));
     }
     let mut change = CutChange::default();

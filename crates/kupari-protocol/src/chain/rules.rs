@@ -46,7 +46,7 @@ pub(crate) fn endorse_bundle(
     // The member's own aggregator has verified each signature on arrival.
     let verify_signatures = |batches: &[Arc<Batch>]| {
         aggregator == step.member
-            || Batch::verify_signatures(&step.membership, batches.iter().map(Arc::as_ref))
+            || chain.preverifier.verify_signatures(step, batches.iter().map(Arc::as_ref))
     };
     let voter = chain.get_voter(step);
     let permit = voter.permit_endorsement(

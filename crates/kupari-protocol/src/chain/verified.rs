@@ -1,4 +1,4 @@
-//! Values whose certificates are valid. Only the checks in this file construct one, and
+//! Values whose certificates or signatures are valid. Only the checks in this file construct one, and
 //! [`apply`](super::apply) takes no other data of a peer.
 
 use std::ops::Deref;
@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::{
-    Certificate, CertificateVerifier, CutEntry, Digest, Head, MemberSet, Membership,
+    Batch, Certificate, CertificateVerifier, CutEntry, Digest, Head, MemberSet, Membership,
 };
 
 use crate::step::invalid::InvalidData;
 
 const INVALID_CERTIFICATE: InvalidData = InvalidData("invalid certificate");
 
-/// A value that a quorum or the ledger has certified.
+/// A value that a quorum or the ledger has certified, or batches that their payers have signed.
 #[derive(Clone)]
 pub(crate) struct Verified<T>(T);
 
@@ -58,6 +58,52 @@ pub(crate) fn verify_entry(
 ) -> Result<Verified<CutEntry>, InvalidData> {
     entry.verify(membership, verifier).map_err(|_| InvalidData("invalid cut entry"))?;
     Ok(Verified(entry))
+}
+
+/// What a [`Verification`] checks.
+pub(crate) enum Subject {
+    Signatures(Vec<Arc<Batch>>),
+    Certificate(Arc<Certificate>),
+}
+
+/// A check that runs outside the node's steps.
+#[derive(Clone)]
+pub(crate) struct Verification {
+    pub membership: Arc<Membership>,
+    pub subject: Arc<Subject>,
+}
+
+/// The result of the [`Verification`] of `subject`.
+#[derive(Clone)]
+pub(crate) struct Verdict {
+    pub subject: Arc<Subject>,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone)]
+pub(crate) enum Outcome {
+    Signed(Verified<Vec<Arc<Batch>>>),
+    /// A verifier that knows the certificate.
+    Certified(Arc<CertificateVerifier>),
+    Invalid,
+}
+
+impl Verification {
+    pub fn run(self) -> Verdict {
+        let Self { membership, subject } = self;
+        let outcome = match &*subject {
+            Subject::Signatures(batches) => {
+                Batch::verify_signatures(&membership, batches.iter().map(Arc::as_ref))
+                    .then(|| Outcome::Signed(Verified(batches.clone())))
+            }
+            Subject::Certificate(certificate) => {
+                let mut verifier = CertificateVerifier::new(membership, 1);
+                let is_valid = verifier.verify_certificate(certificate).is_ok();
+                is_valid.then(|| Outcome::Certified(verifier.into()))
+            }
+        };
+        Verdict { subject, outcome: outcome.unwrap_or(Outcome::Invalid) }
+    }
 }
 
 /// Valid sums of the endorsements of one root by disjoint groups. Their sum needs no further pairing.

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, CertificateVerifier, Receipt};
 
-use crate::Effect;
 use crate::message::ReceiptPage;
+use crate::node_io::TaskInput;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -24,7 +24,7 @@ const MAX_INLINE_BYTES: usize = 8 << 10;
 
 /// The verification of one page of receipts, which may take several milliseconds.
 #[derive(Clone)]
-pub struct PageCheck {
+pub(crate) struct PageCheck {
     peer: AccountId,
     page: ReceiptPage,
     /// Checks take turns with certificates, so that no two of them verify the same one.
@@ -33,7 +33,7 @@ pub struct PageCheck {
 
 /// The result of a [`PageCheck`].
 #[derive(Clone, Debug)]
-pub struct CheckedPage {
+pub(crate) struct CheckedPage {
     peer: AccountId,
     result: Result<VerifiedPage, InvalidData>,
 }
@@ -70,7 +70,7 @@ impl PageChecker {
             return Some(CheckedPage { peer, result: verify_page(page, verifier) });
         }
         let check = PageCheck { peer, page, verifier: self.verifier.clone() };
-        step.effects.push(Effect::CheckPage(check));
+        step.effects.push(TaskInput::CheckPage(check).into());
         None
     }
 }
@@ -139,6 +139,7 @@ mod tests {
     use super::*;
     use crate::chain::Chain;
     use crate::message::{Direction, ReceiptQuery};
+    use crate::{Effect, Task};
 
     const PAYER: AccountId = AccountId(1);
 
@@ -168,7 +169,10 @@ mod tests {
         let checked = checker
             .start_check(step, &mut chain.verifier, PAYER, page.clone())
             .unwrap_or_else(|| {
-                let Some(Effect::CheckPage(check)) = step.effects.pop() else { panic!("no check") };
+                let Some(Effect::RunTask(Task(TaskInput::CheckPage(check)))) = step.effects.pop()
+                else {
+                    panic!("no check")
+                };
                 check.run()
             });
         checked.result.ok().map(VerifiedPage::into_page)

@@ -48,23 +48,44 @@ impl Leader {
     }
 
     pub fn handle_peer_message(&mut self, from: AccountId, message: PeerMessage) {
+        if self.step.peers.is_banned(from, self.step.now_ms()) {
+            return;
+        }
+        let bound = message.as_limits().get_bound(self.step.membership.registry.account_count());
+        if get_encoded_size(&message) > bound.max_bytes {
+            self.step.ban(from, "message is too large for its type");
+        } else if from != self.step.member
+            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. }))
+        {
+            self.queue_certificate(from, message);
+        } else {
+            self.dispatch_within_allowance(from, message, 0);
+        }
+    }
+
+    /// Dispatches `message`, on which a task has spent `task_pairing_count` pairing checks.
+    pub(super) fn dispatch_within_allowance(
+        &mut self,
+        from: AccountId,
+        message: PeerMessage,
+        task_pairing_count: u64,
+    ) {
         if !self.step.peers.is_banned(from, self.step.now_ms())
-            && let Err(InvalidData(reason)) = self.dispatch_within_bound(from, message)
+            && let Err(InvalidData(reason)) =
+                self.dispatch_and_charge(from, message, task_pairing_count)
         {
             self.step.ban(from, reason);
         }
     }
 
-    fn dispatch_within_bound(
+    fn dispatch_and_charge(
         &mut self,
         from: AccountId,
         message: PeerMessage,
+        task_pairing_count: u64,
     ) -> Result<(), InvalidData> {
         let (now_ms, step) = (self.step.now_ms(), &mut self.step);
         let bound = message.as_limits().get_bound(step.membership.registry.account_count());
-        if get_encoded_size(&message) > bound.max_bytes {
-            return Err(InvalidData("message is too large for its type"));
-        }
         let base_cost_us = match bound.work {
             Work::Verification { base_cost_us } if from != step.member => base_cost_us,
             _ => return self.dispatch_message(from, message),
@@ -77,8 +98,9 @@ impl Leader {
         self.dispatch_message(from, message)?;
         let step = &mut self.step;
         if step.cut_version() == cut_version {
-            let mut pairing_us =
-                (self.chain.verifier.pairing_count() - first_count) * PAIRING_COST_US;
+            let pairing_count =
+                task_pairing_count + self.chain.verifier.pairing_count() - first_count;
+            let mut pairing_us = pairing_count * PAIRING_COST_US;
             if pairing_us > 0 && self.aggregation.ranking.is_expected(step, from) {
                 pairing_us /= EXPECTED_AGGREGATOR_DISCOUNT;
             }

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use kupari_replication::Position;
 use rand::RngExt;
 
 use super::{Node, Result};
 use crate::history::HistoryStore;
+use crate::node_io::TaskInput;
 use crate::state::{HistorySink, MemberState};
 
 impl<H: HistoryStore> Node<H> {
@@ -70,15 +73,25 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn take_snapshot_if_due(&mut self) {
-        if self.replica.get_log_bytes() >= self.snapshot_threshold
-            && !self.replica.needs_snapshot()
-            && self.history.get_end() == self.history_end
-        {
-            let state = self.committed.encode_snapshot(self.history_end);
-            let state_bytes = state.len();
-            self.replica.compact(state.into());
-            self.choose_snapshot_threshold(state_bytes);
+        if self.replica.get_log_bytes() >= self.snapshot_threshold && self.is_history_current() {
+            self.snapshot_threshold = usize::MAX;
+            let (position, state) =
+                (self.replica.begin_compaction(), self.committed.clone().into());
+            let history_end = self.history_end;
+            self.effects
+                .push_back(TaskInput::EncodeSnapshot { position, state, history_end }.into());
         }
+    }
+
+    pub(super) fn finish_snapshot(&mut self, position: Position, state: Bytes) {
+        let state_bytes = state.len();
+        let is_stored =
+            self.is_history_current() && self.replica.finish_compaction(position, state);
+        self.choose_snapshot_threshold(if is_stored { state_bytes } else { 0 });
+    }
+
+    fn is_history_current(&self) -> bool {
+        !self.replica.needs_snapshot() && self.history.get_end() == self.history_end
     }
 
     /// Snapshots add at most a quarter to the bytes written. The threshold is random because every

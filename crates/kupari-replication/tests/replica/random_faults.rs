@@ -92,7 +92,8 @@ fn inject_fault(cluster: &mut Cluster, disk_faults: DiskFaults, backups: &mut [V
         15 => cluster.ledger.is_down = true,
         16 if is_running => {
             let process = cluster.get_process(node);
-            process.replica.compact(process.encode_state());
+            let compacted = process.replica.begin_compaction();
+            assert!(process.replica.finish_compaction(compacted, process.encode_state()));
             process.has_input = true;
         }
         17 => cluster.nodes[node].clock_offset_ms = cluster.rng.random_range(0..100),

@@ -24,7 +24,8 @@ fn compaction_keeps_the_uncommitted_tail_and_survives_a_restart() {
     let position = cluster.append(0, 7);
     let process = cluster.get_process(0);
     assert_eq!(process.replica.get_log_bytes(), 1_000);
-    process.replica.compact(process.encode_state());
+    let compacted = process.replica.begin_compaction();
+    assert!(process.replica.finish_compaction(compacted, process.encode_state()));
     process.has_input = true;
     assert_eq!(process.replica.get_log_bytes(), 7);
     cluster.run_for(20);

@@ -68,6 +68,9 @@ impl Fixture {
         VALIDATED_COUNT.set(0);
         for _ in 0..duration_ms {
             self.step.now.monotonic_ms += 1;
+            if let Some(verdict) = crate::chain::preverifier::run_verification(&mut self.step) {
+                self.chain.preverifier.handle_verdict(&mut self.chain.verifier, verdict);
+            }
             self.endorser.advance(
                 &mut self.step,
                 &mut self.chain,

@@ -210,6 +210,7 @@ impl Fixture {
             honest_peer,
             PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
         );
+        run_verifications(&mut leader);
         assert_eq!(leader.step.state().cut().get_index(honest_peer), 1, "{name}");
 
         let (mut sent_bytes, mut is_answered) = (0, false);
@@ -235,11 +236,18 @@ impl Fixture {
     }
 }
 
+fn run_verifications(leader: &mut Leader) {
+    while let Some(verdict) = crate::chain::preverifier::run_verification(&mut leader.step) {
+        leader.handle_verdict(verdict);
+    }
+}
+
 /// Runs the roles that do work for peers, once per 5 ms.
 fn run_steps(leader: &mut Leader, duration_ms: u64) {
     let (state, mut history) = (leader.step.state().clone(), MemoryHistory::default());
     for _ in 0..duration_ms / 5 {
         leader.step.now.monotonic_ms += 5;
+        run_verifications(leader);
         leader
             .run_jobs(&mut Committed { state: &state, applied_index: 0, history: &mut history })
             .unwrap();
@@ -299,5 +307,6 @@ fn forwarded_batches_do_not_use_up_the_allowance_of_their_sender() {
         honest_peer,
         PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
     );
+    run_verifications(&mut leader);
     assert_eq!(leader.step.state().cut().get_index(honest_peer), 1);
 }
