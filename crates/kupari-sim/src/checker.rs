@@ -51,7 +51,7 @@ pub(crate) struct Checker {
     /// By payer and index: the endorsers of each header.
     endorsements: HashMap<(AccountId, u64), Vec<(Digest, MemberSet)>>,
     /// By honest payer: the headers that it signed.
-    signed_headers: Vec<Vec<Header>>,
+    pub signed_headers: Vec<Vec<Header>>,
     /// By member and offset: the checksum of the history there.
     history_checksums: HashMap<(AccountId, u64), u64>,
     /// The payer, payee and amount of each batched payment that has a `process_after` or `expires_at`.

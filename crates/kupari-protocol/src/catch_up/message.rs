@@ -65,7 +65,7 @@ impl MessageLimits for CatchUpMessage {
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
             // Dropped unless asked for. One window of signatures is checked per sender and recovery.
             Self::LockReport(_) => (WINDOW_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
-            // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
+            // One window of jobs per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
             Self::AuditHead(_) => (WINDOW_HEADER_BYTES, Paced),
         };
         Bound::new(variable_bytes, work)

@@ -17,7 +17,7 @@ use super::ledger_cut::{is_later_view, observe_view};
 use super::recent::AppliedBatch;
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-use crate::chain::released::{keep_released_locks, keep_replaced_heads};
+use crate::chain::released::{keep_ancestor_heads, keep_released_locks, keep_replaced_heads};
 use crate::chain::verified::{Verified, VerifiedCertificate};
 use crate::message::Bundle;
 use crate::safety::Voter;
@@ -293,10 +293,11 @@ pub(super) fn record_advance(
 
 /// Adds `batches`, which were just applied in this order, to the recent ones. Returns those that pay the member.
 fn publish_applied(
-    step: &Step,
+    step: &mut Step,
     chain: &mut Chain,
     batches: Vec<AppliedBatch>,
 ) -> Vec<IncomingBatch> {
+    keep_ancestor_heads(step, &batches);
     let incoming_batches = list_incoming(step, &batches);
     // Peers take a batch that the ledger has executed only through its seal.
     for applied in batches.into_iter().filter(|applied| !applied.head.is_from_ledger()) {

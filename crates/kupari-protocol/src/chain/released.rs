@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use kupari_types::{Batch, CutEntry, Digest, SignedHeader};
 
+use crate::chain::recent::AppliedBatch;
 use crate::chain::record::ChainRecord;
 use crate::history::forgotten::{UncertifiedReceipt, get_certified_index};
 use crate::history::{HistoryBody, HistoryRecord};
-use crate::message::Direction::Incoming;
+use crate::message::Direction::{Incoming, Outgoing};
 use crate::step::Step;
 
 /// Keeps those of the `earlier_locks` that a step has released, unless it applied them as the batches
@@ -57,6 +58,24 @@ fn keep_seals(step: &mut Step, entries: &[CutEntry]) {
     for entry in entries.iter().filter(|entry| entry.head.header().is_seal()) {
         if get_certified_index(&entry.head) > step.state().cut().get_index(entry.payer()) {
             step.record(HistoryRecord::AppendHistory(HistoryBody::Seal(entry.head.clone())));
+        }
+    }
+}
+
+/// Keeps the heads of the `applied` batches that lie below their payer's new head or seal, if a payee may
+/// need them to complete its receipts: those that a seal executed, and those that the member has forgotten.
+pub(crate) fn keep_ancestor_heads(step: &mut Step, applied: &[AppliedBatch]) {
+    for AppliedBatch { head, .. } in applied.iter().filter(|it| it.head.header().has_payments()) {
+        let (state, payer) = (step.state(), head.header().payer);
+        let last_index = state.cut().get_head(payer).map_or(0, |last| get_certified_index(last));
+        if head.header().index == last_index {
+            continue;
+        }
+        if payer == step.member && state.recovery().is_some() && state.sum_uncovered(Outgoing) > 0 {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
+        }
+        if head.is_from_ledger() && head.has_descendants() {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::Seal(head.clone())));
         }
     }
 }

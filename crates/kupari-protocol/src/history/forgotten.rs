@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, Head, Header, HeaderBody, PaymentChunk, Receipt, RemittanceProof};
+use kupari_types::{
+    AccountId, Head, Header, HeaderBody, MAX_LOCKED_HEADERS, PaymentChunk, Receipt, RemittanceProof,
+};
 
 use super::{AcceptedPayment, HistoryBody, HistoryStore, split_payments};
 
@@ -72,17 +74,33 @@ pub(super) fn create_uncertified_receipt_key(payer: AccountId, index: u64) -> Ve
     [&b"u"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
 }
 
-/// Returns the member's first forgotten head that ends at or after `sequence`.
-pub(crate) fn find_forgotten_head(
+/// Returns the member's first `limit` forgotten heads that end at or after `sequence`.
+pub(crate) fn list_forgotten_heads(
     history: &mut dyn HistoryStore,
     sequence: u64,
-) -> io::Result<Option<Head>> {
-    let [first, last] = [sequence.saturating_add(1), u64::MAX].map(create_forgotten_head_key);
-    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
-    Ok(match &history.read(start)?.0.body {
-        HistoryBody::ForgottenHead(head) => Some(Head::clone(head)),
-        _ => None,
-    })
+    limit: usize,
+) -> io::Result<Vec<Arc<Head>>> {
+    read_heads(
+        history,
+        [sequence.saturating_add(1), u64::MAX].map(create_forgotten_head_key),
+        limit,
+    )
+}
+
+fn read_heads(
+    history: &mut dyn HistoryStore,
+    [first, last]: [Vec<u8>; 2],
+    limit: usize,
+) -> io::Result<Vec<Arc<Head>>> {
+    let mut heads = Vec::new();
+    for start in history.find_range(&first, &last, limit)? {
+        if let HistoryBody::ForgottenHead(head) | HistoryBody::Seal(head) =
+            &history.read(start)?.0.body
+        {
+            heads.push(head.clone());
+        }
+    }
+    Ok(heads)
 }
 
 /// Returns what the member has kept of the batch of `payer` at `index`.
@@ -99,18 +117,15 @@ pub(crate) fn find_uncertified_receipt(
     })
 }
 
-/// Returns the first seal of `payer` that may have executed its batch at `index`.
-pub(crate) fn find_seal(
+/// Returns the heads with which a seal of `payer` may have executed its batch at `index`, and those before it.
+pub(crate) fn list_sealed_heads(
     history: &mut dyn HistoryStore,
     payer: AccountId,
     index: u64,
-) -> io::Result<Option<Arc<Head>>> {
-    let [first, last] = [index, u64::MAX].map(|index| create_seal_key(payer, index));
-    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
-    Ok(match &history.read(start)?.0.body {
-        HistoryBody::Seal(head) => Some(head.clone()),
-        _ => None,
-    })
+) -> io::Result<Vec<Arc<Head>>> {
+    let first_index = index.saturating_sub(MAX_LOCKED_HEADERS as u64 - 1);
+    let keys = [first_index, index].map(|index| create_seal_key(payer, index));
+    read_heads(history, keys, MAX_LOCKED_HEADERS)
 }
 
 /// Returns the header of the last [`UncertifiedReceipt`] of `payer` within `indexes`.

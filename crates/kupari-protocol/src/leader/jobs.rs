@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, FairShare, ShareLimits, Usage};
+use kupari_types::{AccountId, FairShare, MAX_LOCKED_HEADERS, ShareLimits, Usage};
 
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::update::PendingUpdate;
 use crate::feed::handler::FeedJob;
+use crate::history::forgotten::get_certified_index;
 use crate::message::{Bundle, Direction, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::handler::PaymentsJob;
 
@@ -59,7 +60,10 @@ impl Job {
             Self::CatchUp(CatchUpJob::Audit(_)) => (peer, 7, None),
             Self::SendBundle(_) => (peer, 8, None),
             Self::CatchUp(CatchUpJob::ContinueUpdate(_)) => (peer, 9, None),
-            Self::CatchUp(CatchUpJob::AuditHead(_)) => (peer, 10, None),
+            // The heads of one forgotten window arrive together.
+            Self::CatchUp(CatchUpJob::AuditHead(head)) => {
+                (peer, 128 + (get_certified_index(head) % MAX_LOCKED_HEADERS as u64) as u8, None)
+            }
             Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
         }

@@ -1,5 +1,7 @@
 //! Abstention, the window and the seal.
 
+mod window;
+
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;

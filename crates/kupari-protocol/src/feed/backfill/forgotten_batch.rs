@@ -6,13 +6,14 @@
 //! If a seal executed the batch, every member keeps that seal for the payee.
 
 use std::io;
+use std::sync::Arc;
 
-use kupari_types::{AccountId, Head, Receipt, get_generation};
+use kupari_types::{AccountId, Head, MAX_LOCKED_HEADERS, Receipt, get_generation};
 use rand::seq::IndexedRandom;
 
 use crate::history::forgotten::{
-    find_forgotten_head, find_last_uncertified_header, find_uncertified_receipt,
-    get_certified_index,
+    find_last_uncertified_header, find_uncertified_receipt, get_certified_index,
+    list_forgotten_heads,
 };
 use crate::history::query::has_remittances;
 use crate::history::{HistoryBody, HistoryRecord, HistoryStore};
@@ -35,18 +36,18 @@ pub(super) fn keep_forgotten_head(step: &mut Step) {
     }
 }
 
-/// Returns the first forgotten head that the `query` of `payee` may be about.
-pub(crate) fn find_queried_head(
+/// Returns a window of the forgotten heads that the `query` of `payee` may be about.
+pub(crate) fn list_queried_heads(
     committed: &mut Committed<'_>,
     payee: AccountId,
     query: ReceiptQuery,
-) -> io::Result<Option<Head>> {
+) -> io::Result<Vec<Arc<Head>>> {
     let has_lost_receipts = committed.state.get_uncovered_amount(Outgoing, payee) > 0
         || committed.state.get_gap(Outgoing, payee).is_some();
     if query.direction == Incoming && has_lost_receipts {
-        return find_forgotten_head(committed.history, query.from_sequence);
+        return list_forgotten_heads(committed.history, query.from_sequence, MAX_LOCKED_HEADERS);
     }
-    Ok(None)
+    Ok(Vec::new())
 }
 
 /// Returns the receipt that the unverified `head` completes, if there is one. Its payer is a member.

@@ -8,7 +8,7 @@ use kupari_types::{AccountId, MemberSet, Receipt};
 
 use super::cipher::decrypt_item;
 use super::{BackupBody, BackupItem};
-use crate::history::forgotten::{UncertifiedReceipt, find_forgotten_head};
+use crate::history::forgotten::{UncertifiedReceipt, list_forgotten_heads};
 use crate::history::{HistoryStore, catch_damage};
 use crate::message::Direction::Outgoing;
 use crate::message::FeedMessage;
@@ -101,9 +101,10 @@ impl RecoveredReceipts {
         for (&key @ (payee, total_before, _), pending) in &self.pending {
             if total_before == step.state().get_coverage(Outgoing, payee).total
                 && !self.saved.contains_key(&key)
-                && let Ok(Some(head)) =
-                    catch_damage(find_forgotten_head(history, pending.header.first_sequence))?
-                && let Some(receipt) = pending.clone().complete_with_head(&head, payee)
+                && let Ok(heads) =
+                    catch_damage(list_forgotten_heads(history, pending.header.first_sequence, 1))?
+                && let Some(head) = heads.first()
+                && let Some(receipt) = pending.clone().complete_with_head(head, payee)
             {
                 self.saved.insert(key, receipt);
             }

@@ -14,11 +14,11 @@ use crate::catch_up::audit::{
 use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
-use crate::feed::backfill::{complete_receipt, create_receipt_page, find_queried_head};
+use crate::feed::backfill::{complete_receipt, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
-use crate::history::forgotten::find_seal;
+use crate::history::forgotten::list_sealed_heads;
 use crate::leader::Leader;
 use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
@@ -84,8 +84,8 @@ impl Leader {
                 }
                 Job::Feed(FeedJob::AnswerReceiptQuery(query)) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        if let Some(head) = find_queried_head(committed, peer, query)? {
-                            step.send(peer, CatchUpMessage::AuditHead(head.into()));
+                        for head in list_queried_heads(committed, peer, query)? {
+                            step.send(peer, CatchUpMessage::AuditHead(head));
                         }
                         create_receipt_page(committed, peer, query)
                     });
@@ -97,9 +97,14 @@ impl Leader {
                     Ok(())
                 }
                 Job::Feed(FeedJob::AnswerSealQuery { payer, index }) => {
-                    let head = catch_damage(find_seal(committed.history, payer, index))?;
-                    self.jobs.charge_answer(now_ms, peer, AUDIT_BYTES_PER_HEADER);
-                    if let Ok(Some(head)) = head {
+                    let heads = catch_damage(list_sealed_heads(committed.history, payer, index))?
+                        .unwrap_or_default();
+                    self.jobs.charge_answer(
+                        now_ms,
+                        peer,
+                        heads.len().max(1) * AUDIT_BYTES_PER_HEADER,
+                    );
+                    for head in heads {
                         step.send(peer, CatchUpMessage::AuditHead(head));
                     }
                     Ok(())

@@ -1,0 +1,236 @@
+//! An honest payer with several uncertified headers, through failovers, rollbacks and seals.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kupari_protocol::api::PaymentStatus;
+use kupari_types::MAX_LOCKED_HEADERS;
+
+use super::*;
+use crate::Config;
+
+/// One slot of the window stays free for a skip.
+const FULL_COUNT: usize = MAX_LOCKED_HEADERS - 1;
+
+/// Returns single nodes that put one payment in each batch, and finish no lock by themselves.
+fn create_window_config(member_count: usize) -> Config {
+    let mut config = create_config(member_count, 1);
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    let tuning = &mut config.tuning;
+    (tuning.max_batch_payments, tuning.max_pending_batches) = (1, MAX_LOCKED_HEADERS);
+    // A window grows only within the timeout of its first batch.
+    (tuning.min_hedge_ms, tuning.finish_delay_ms) = (4_000, 10_000_000);
+    tuning.receipt_backup_count = 0;
+    config.parameters.closing_window_blocks = 10_000;
+    config
+}
+
+impl Simulation {
+    /// Has [`PAYER`] pay each of `payees`, and returns its first `batch_count` batches. No other member gets a
+    /// batch of it until the filter is removed.
+    fn fill_window(
+        &mut self,
+        payees: &[AccountId],
+        batch_count: usize,
+    ) -> Outcome<Vec<Arc<Batch>>> {
+        let captured = Rc::new(RefCell::new(Vec::<Arc<Batch>>::new()));
+        let batches = captured.clone();
+        self.set_filter(move |from, _, message| {
+            let sent = match message {
+                PeerMessage::Aggregation(AggregationMessage::Submit(batch)) => {
+                    std::slice::from_ref(batch)
+                }
+                PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) => {
+                    bundle.find_chain(PAYER)
+                }
+                _ => &[],
+            };
+            let mut batches = batches.borrow_mut();
+            for batch in sent.iter().filter(|_| from == PAYER) {
+                if !batches.contains(batch) {
+                    batches.push(batch.clone());
+                }
+            }
+            from != PAYER || sent.is_empty()
+        });
+        let client = &mut self.groups[PAYER.index()].client;
+        let indexes = Vec::from_iter(payees.iter().map(|&payee| client.add_payment(payee, 1)));
+        self.submit_payments(PAYER.index(), &indexes);
+        self.wait_for("the window", |_| captured.borrow().len() >= batch_count)?;
+        let batches = captured.borrow()[..batch_count].to_vec();
+        assert!(batches.iter().all(|batch| batch.header().has_payments()));
+        Ok(batches)
+    }
+
+    /// Has `endorsers` lock `batches`, each in a bundle of its own. Returns the last bundle.
+    fn lock_batches(
+        &mut self,
+        batches: &[Arc<Batch>],
+        endorsers: &[AccountId],
+    ) -> Outcome<Arc<Bundle>> {
+        let bundles = batches.iter().map(|batch| self.collect_shares(batch, endorsers));
+        Ok(bundles.collect::<Outcome<Vec<_>>>()?.pop().expect("there is a batch"))
+    }
+
+    /// Returns the sequence number of each payment of [`PAYER`], once all are saved.
+    fn wait_for_sequences(&mut self) -> Outcome<Vec<u64>> {
+        let list_sequences = |simulation: &Self| -> Option<Vec<u64>> {
+            let payments = simulation.groups[PAYER.index()].client.payments.iter();
+            payments.map(|payment| payment.get_saved_sequence()).collect()
+        };
+        self.wait_for("the saved payments", |simulation| list_sequences(simulation).is_some())?;
+        Ok(list_sequences(self).unwrap())
+    }
+
+    /// Also checks that nobody is slashed, and that every payee has the id of every payment.
+    fn finish_with_details(&mut self) -> Outcome {
+        self.finish()?;
+        assert!(!self.ledger.view().get_account(PAYER).is_slashed);
+        let mut members = self.iter_honest_members();
+        assert!(members.all(|member| self.groups[member.index()].client.feed.has_all_details()));
+        Ok(())
+    }
+}
+
+#[test]
+fn certificate_of_the_last_header_yields_every_receipt_in_order() -> Outcome {
+    // A payer without locks merges its own head from a peer's cut.
+    for is_payer_endorsing in [true, false] {
+        let mut config = create_window_config(7);
+        config.tuning.recent_bytes = if is_payer_endorsing { 1 << 20 } else { 0 };
+        let mut simulation = start_network(config)?;
+        let batches = simulation.fill_window(&[PAYEE; 5], 5)?;
+        let endorsers = list_members(2 - u32::from(is_payer_endorsing)..7);
+        let last_bundle = simulation.lock_batches(&batches, &endorsers)?;
+        simulation.reveal_certificate(&last_bundle, &endorsers)?;
+        assert_eq!(simulation.wait_for_sequences()?, [1, 2, 3, 4, 5]);
+        assert!(!simulation.report.counts.contains_key("rollback reported"));
+        simulation.network.filter = None;
+        simulation.finish_with_details()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payments_stay_queued_behind_a_late_window() -> Outcome {
+    let mut simulation = start_network(create_window_config(4))?;
+    simulation.fill_window(&[PAYEE; 2], 2)?;
+    simulation.run_for(2 * simulation.config.tuning.min_hedge_ms)?;
+    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    simulation.run_for(10_000)?;
+    let status = simulation.groups[PAYER.index()].client.payments[index].status;
+    assert!(matches!(status, Some(PaymentStatus::Queued { .. })), "{status:?}");
+    simulation.finish_with_details()
+}
+
+#[test]
+fn new_leader_opens_its_session_on_top_of_a_full_window() -> Outcome {
+    let mut config = create_window_config(4);
+    config.members[PAYER.index()].node_count = 3;
+    let mut simulation = start_network(config)?;
+    let batches = simulation.fill_window(&[PAYEE; FULL_COUNT + 2], FULL_COUNT)?;
+    let skip_index = batches[FULL_COUNT - 1].header().index + 1;
+    simulation.crash_process(simulation.find_leader(PAYER).unwrap());
+    simulation.wait_for("a skip above the uncertified headers", |simulation| {
+        let signed = &simulation.checker.signed_headers[PAYER.index()];
+        signed.iter().any(|header| header.index == skip_index && header.is_skip())
+    })?;
+    assert_eq!(simulation.get_certified_index(PAYER) + 1, batches[0].header().index);
+    simulation.network.filter = None;
+    assert_eq!(simulation.wait_for_sequences()?, Vec::from_iter(1..=FULL_COUNT as u64 + 2));
+    simulation.finish_with_details()
+}
+
+#[test]
+fn recovery_finishes_the_locked_part_of_a_forgotten_window_and_voids_the_rest() -> Outcome {
+    let mut simulation = start_network(create_window_config(7))?;
+    let batches = simulation.fill_window(&[PAYEE; FULL_COUNT], FULL_COUNT)?;
+    // Only one report has the longest chain.
+    simulation.lock_batches(&batches[..2], &list_members([2, 3]))?;
+    simulation.lock_batches(&batches[..6], &[AccountId(4)])?;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.network.filter = None;
+    let sequences = simulation.wait_for_sequences()?;
+    assert_eq!(sequences[..6], [1, 2, 3, 4, 5, 6]);
+    let end_sequence = batches[FULL_COUNT - 1].header().next_sequence();
+    assert!(sequences[6..].iter().all(|&sequence| sequence >= end_sequence), "{sequences:?}");
+    for batch in &batches[6..] {
+        assert!(!simulation.try_certificate(batch, &[1, 2, 3, 4, 5, 6])?);
+    }
+    simulation.finish_with_details()?;
+    assert_eq!(simulation.report.counts["rollback reported"], 1);
+    Ok(())
+}
+
+/// The recovery's reports precede the locks, so the skip loses its index to the forgotten window.
+#[test]
+fn forgotten_window_that_is_certified_after_the_recovery_is_paid_once() -> Outcome {
+    let mut simulation = start_network(create_window_config(7))?;
+    let batches = simulation.fill_window(&[PAYEE; 6], 6)?;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.wait_for("the skip", |simulation| {
+        let signed = &simulation.checker.signed_headers[PAYER.index()];
+        signed.iter().any(|header| header.is_skip() && header.sequence_count > 0)
+    })?;
+    let endorsers = list_members(2..7);
+    let last_bundle = simulation.lock_batches(&batches, &endorsers)?;
+    simulation.reveal_certificate(&last_bundle, &endorsers)?;
+    simulation.network.filter = None;
+    assert_eq!(simulation.wait_for_sequences()?, [1, 2, 3, 4, 5, 6]);
+    simulation.finish_with_details()
+}
+
+#[test]
+fn seal_executes_the_reported_part_of_a_window_and_the_rest_is_paid_afterwards() -> Outcome {
+    let mut simulation = start_network(create_window_config(7))?;
+    let batches = simulation.fill_window(&[PAYEE; 6], 6)?;
+    simulation.lock_batches(&batches[..3], &list_members([2, 3]))?;
+    // The payer would otherwise give the ledger its whole window.
+    let host = simulation.get_hosts(PAYER)[0];
+    simulation.set_paused(host, true);
+    simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+    simulation.wait_for_seal(PAYER)?;
+    simulation.set_paused(host, false);
+    simulation.network.filter = None;
+    let sequences = simulation.wait_for_sequences()?;
+    assert_eq!(sequences[..3], [1, 2, 3]);
+    assert!(sequences[3] > 6 && sequences.is_sorted(), "{sequences:?}");
+    assert!(!simulation.report.counts.contains_key("rollback reported"));
+    simulation.finish_with_details()
+}
+
+/// Only [`PAYEE`] has the ids of a forgotten window, and it is offline while that is certified or sealed.
+fn recover_ids_from_an_offline_payee(is_sealed: bool) -> Outcome {
+    let mut config = create_window_config(10);
+    config.tuning.recent_bytes = 0;
+    let mut simulation = start_network(config)?;
+    let payees = [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3)];
+    let batches = simulation.fill_window(&payees, payees.len())?;
+    simulation.lock_batches(&batches, &list_members(2..7))?;
+    simulation.crash_member(PAYEE);
+    simulation.crash_member(PAYER);
+    if is_sealed {
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)?;
+    }
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.network.filter = None;
+    simulation.wait_for("the end of the recovery", |simulation| {
+        let head = simulation.checker.chains.cut().get_head(PAYER).unwrap().header();
+        head.index > batches[payees.len() - 1].header().index + 1 && !head.is_seal()
+    })?;
+    simulation.run_for(10_000)?;
+    simulation.start_member(PAYEE)?;
+    assert_eq!(simulation.wait_for_sequences()?, [1, 2, 3, 4, 5, 6]);
+    simulation.finish_with_details()
+}
+
+#[test]
+fn offline_payee_keeps_the_ids_of_a_forgotten_window() -> Outcome {
+    recover_ids_from_an_offline_payee(false)
+}
+
+#[test]
+fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
+    recover_ids_from_an_offline_payee(true)
+}
