@@ -187,8 +187,15 @@ impl Simulation {
         for (payer, payee) in [(payer, member), (member, payer)] {
             let credited = group.client.consumer.get_credited_total(TotalKey::Pair(payer, payee));
             let expected = cut.get_totals(payer).get(payee);
+            // A Byzantine payee need not return what a rolled-back payer has forgotten. The balance then shows it.
+            let is_withheld = !self.checker.is_intact(member)
+                && !self.checker.is_honest(payee)
+                && group.client.latest_balance.is_some_and(|balance| {
+                    (1..=-balance.unreported)
+                        .contains(&(i128::from(expected) - credited.cast_signed()))
+                });
             require!(
-                credited == expected.into(),
+                credited == expected.into() || is_withheld,
                 Progress,
                 "the client of member {member} has booked {credited} of {expected} from {payer} to {payee}"
             );

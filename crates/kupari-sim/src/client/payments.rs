@@ -283,6 +283,15 @@ impl Simulation {
         let statuses = [earlier, Some(view.status)];
         let decisions = (earlier.and_then(get_decision).zip(get_decision(view.status)))
             .filter(|_| !statuses.into_iter().any(|status| self.may_be_omitted(member, status)));
+        // A payee may return the original after its retry was refused. The feed then has both events, and a
+        // lookup may show the original before the client has read the refusal of its conflicting retry.
+        let is_recovered =
+            |decisions: &(Result<u64, Failure>, Result<u64, Failure>)| match decisions {
+                (Err(Failure::PossibleDuplicate), Ok(_)) => true,
+                (Ok(_), Err(Failure::PossibleDuplicate)) => view.remittance != request.remittance,
+                _ => false,
+            };
+        let decisions = decisions.filter(|decisions| is_intact || !is_recovered(decisions));
         require!(
             (view.payee, view.amount) == (request.payee, request.amount)
                 && (!is_binding || decisions.is_none_or(|(earlier, later)| earlier == later)),
