@@ -123,8 +123,8 @@ check_guard unreported-outgoing $protocol/clients/views.rs \
     '- state.sum_uncovered(Direction::Outgoing)' ''
 check_guard receipt-gap $protocol/feed/backfill/pages.rs \
     'gap: state.get_gap(direction, peer)' 'gap: None'
-check_guard repeated-details $protocol/feed/backfill/late_details.rs \
-    '&& !has_remittances(committed.history, header)?' ''
+check_guard repeated-details $protocol/history/query.rs \
+    '&& !known_ranges.iter().any(|it| it.contains(&sequence))' ''
 check_guard interval-clock $protocol/step/interval_clock.rs \
     'self.start_tally.as_ref().unwrap_or(&self.tally).get_interval(now)' \
     'TimeInterval { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'

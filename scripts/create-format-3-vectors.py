@@ -129,7 +129,7 @@ def main() -> None:
 
     chain = Chain()
     chain.append_header("skip", 9, b"\1" + NONCE)
-    proof = chain.append_rows("rows", rows, details_root) + details_path
+    row_proof = chain.append_rows("rows", rows, details_root)
     chain.append_header("empty", 0, b"\2")
     chain.append_rows("no_rows", {}, build_merkle_tree([failed_leaf])[0])
     chain.append_rows("many_rows", {2 * index: [index + 1] for index in range(300)}, NETWORK_ID)
@@ -137,8 +137,10 @@ def main() -> None:
     chain.append_header("second_seal", 71_303_168, pack("<BQ", 3, 5), generation=2)
     chain.append_header("skip_after_seal", 9, b"\1" + NONCE)
 
-    proof += pack("<Q", 12) + encode_payment(2, 3, option_tag=b"\1")
-    print("payment_proof", (proof + encode_list(build_sum_tree(rows[2], 2)[1])).hex())
+    payment = encode_payment(2, 3, option_tag=b"\1")
+    details = b"\1" + payment[:16] + pack("<I", 2) + encode_list([payment[16:]])
+    details += encode_list(build_sum_tree(rows[2], 2)[1]) + details_path
+    print("payment_proof", (b"\xff" * 4 + row_proof + b"\1" + bytes(16) + b"\xff" * 4 + details).hex())
     siblings = encode_list(fold_tree(chain.ancestors[:4], combine_ancestors, 1)[1])
     print("ancestor_proof", (pack("<Q", 1) + siblings + encode_peaks(chain.ancestors[:5])).hex())
     print("failed_ids", failed_ids.hex())

@@ -22,3 +22,5 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A machine that hears too few others dates an event or a settlement by its wrong clock | It has no second clock. A ledger that waited for one would end settlement by a single member. Later settlements cannot return to the true date, because a statement of tomorrow has made today `complete`, and clients have booked that day. |
 | Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |
 | Reboots during a ledger outage stop payments | After a reboot only the wall clock could bound the age of the ledger's view, and a wrong wall clock must not let released funds be spent. |
+| Two receipts for one payment in the sorted layout | A verifier sees the batch's earlier chunks and other leaves only as hashes. So each of the two receipts could be from an honest batch, whose receipts must stay valid. The ledger must execute such a batch above an old-format head, because it cannot tell it from one that was certified before the upgrade. The first header of format 3 ends this for a payer, and every seal has that format. |
+| Wrong sequence numbers in the range of an old-format batch | An omitted receipt looks like an honest payer that stops, and nothing that the payer signed shows the payee's total before a batch. Dropping the later receipts would lose the details of an honest payer that stops. |

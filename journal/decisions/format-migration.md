@@ -1,6 +1,6 @@
 # The migration to headers with rows and ancestors
 
-This design is model-checked, and not built yet.
+This design is model-checked and built, except for the ledger's countersignature of old certificates.
 
 ## The problem
 

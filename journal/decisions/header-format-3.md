@@ -1,6 +1,6 @@
 # Header format 3
 
-`kupari_types::format3` implements this specification. No node uses it yet, and its speed is not measured.
+`kupari-types` implements this specification, and payers sign only this format. The older ones are in `kupari_types::legacy`.
 
 ## The problem
 
@@ -35,7 +35,7 @@ ancestor_count:u64 ancestors_root:Digest totals_root:Digest pair_count:u32 outfl
 
 The digest is `H(2, header)`, as in older formats. The first two bytes distinguish the formats.
 
-`Tip::derive_child` builds every header. `Tip::check_extension` calls it and compares the whole header, so no field can be left unchecked. It rejects seals, which only the ledger derives.
+`ChainTip::derive_child` builds every header. `ChainTip::check_extension` calls it and compares the whole header, so no field can be left unchecked. It rejects seals, which only the ledger derives.
 
 - `index` is the parent's plus 1, and must stay in its generation. A seal has `generation << 40`, for a generation above the parent's and below 2^24.
 - `first_sequence` is the parent's `first_sequence + sequence_count`. That sum must fit in `u64` for every header.
@@ -46,7 +46,7 @@ The digest is `H(2, header)`, as in older formats. The first two bytes distingui
 
 ## Rows
 
-A row is `payee:u32 payment_count:u32 amount:u64`, with `amount >= payment_count >= 1`. A batch has 0 to 4,096 rows, within the payer's own limit.
+A row is `payee:u32 payment_count:u32 amount:u64`, with `amount >= payment_count >= 1`. A batch has 0 to 4,096 rows.
 Payees strictly increase. Each is the withdrawal payee, or an existing account other than the payer.
 
 `rows_root` is `Merkle` of `H(70, row, first_offset:u32, total:u64)`. `first_offset` is the number of payments in earlier rows.
@@ -63,20 +63,24 @@ A row's sum tree folds nodes of the form `digest sum:u64`.
 `details_root` is `Merkle` of each row's top digest, followed by `H(74, salt, list<id:string reason:u8>)`.
 That list has at most 4,096 failed ids of 1 to 200 bytes, in strictly increasing byte order. The reason is 0 for cancelled, 1 for expired and 2 for refused.
 
-A payment proof has this encoding. The option holds the last four texts, unless all are empty.
+A receipt proves the payments under one node of a row's sum tree: the whole row, an aligned block, or one payment. After its certified header, signature and payee, it has this encoding.
+The secret is the byte 0 and the row's seed, or the byte 1 and the salt of the only payment. The option of a payment holds the last four texts, unless all are empty.
 
 ```text
-row first_offset:u32 total:u64 row_path details_path sequence:u64
-salt amount:u64 id reference Option<memo invoice shipment leg> siblings:list<digest sum:u64>
+0xFFFFFFFF row first_offset:u32 total:u64 row_path
+Option<16 zero bytes, 0xFFFFFFFF, secret first_index:u32
+       list<amount:u64 id reference Option<memo invoice shipment leg>>
+       siblings:list<digest sum:u64> details_path>
 ```
 
-The verifier checks that `sequence` is in the row's range, folds the siblings in a tree of `payment_count` leaves, and compares the sum with the row's amount.
+The two markers are impossible lengths in the older encoding, so stored receipts keep their bytes.
+The verifier checks that the payments are a whole subtree at `first_index`, folds the siblings in a tree of `payment_count` leaves, and compares the sum with the row's amount.
 `details_path` must have the index of `row_path` and `row_count + 1` leaves. The path of the failed ids must have that leaf count and the index `row_count`.
 Endorsers never check `details_root`. With wrong details, the row's path still proves the payee's total.
 
 ## Totals
 
-`pair_count` and `outflow` are the number and the sum of the nonzero totals. After a Rows header, their number without withdrawals must be within the payer's payee limit.
+`pair_count` and `outflow` are the number and the sum of the nonzero totals.
 `totals_root` is the digest of their set at depth 0.
 
 - An empty set has 32 zero bytes.
@@ -110,4 +114,5 @@ Its only ancestor is its parent. If that parent is a seal, the ancestor is the s
 `scripts/create-format-3-vectors.py` generates `fixtures/format-3/vectors.txt`, and `cargo test -p kupari-types --test format3` requires the same bytes from Rust.
 The two share no code, but have one author. The script only encodes, and validates nothing.
 
-Signatures, fraud proofs across formats, a decoder for headers of any format, deltas of totals and the encoding of bundles are not part of this module.
+No account has a lower limit of rows or payees yet. `row_count` and `pair_count` are in the header, so such a limit needs no change of the format.
+Payers commit to an empty list of failed ids, because members back theirs up in another way.

@@ -22,7 +22,8 @@ use kupari_protocol::message::{ChainMessage, FeedMessage};
 use kupari_protocol::scheduler::Traffic;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
-use kupari_types::{AccountId, Batch, Cut, MAX_BATCH_PAYMENTS, Membership, PaymentList, Receipt};
+use kupari_types::legacy::{MAX_BATCH_PAYMENTS, SortedPayments};
+use kupari_types::{AccountId, Batch, Cut, Membership, PaymentProof, Receipt};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
@@ -124,7 +125,8 @@ async fn relay_raw_messages(links: &ByzantineLinks, member: AccountId) -> Result
 /// Submits the largest transaction of the checkpoint lane whenever the previous one is in a block.
 async fn fill_checkpoint_lane(ledger: &LedgerClient, setup: &Setup) -> Result<Value> {
     let header = Cut::new(&setup.membership).create_skip_header(setup.member, 0, [0; 16]);
-    let payments = PaymentList::new(vec![(AccountId(1_024), u64::MAX); MAX_BATCH_PAYMENTS]);
+    let payments =
+        SortedPayments::new(vec![(AccountId(1_024), u64::MAX); MAX_BATCH_PAYMENTS]).into();
     let batch = Arc::new(Batch::new(header.sign(&setup.membership, setup.keys.as_ref()), payments));
     let locks =
         Transaction::SubmitLocks { payer: setup.member, head: None, batches: vec![batch; 2] };
@@ -176,7 +178,7 @@ impl Interpreter {
             return Ok(json!([]));
         };
         let documents = signed.remittances.iter().map(|(payee, proof)| {
-            let mut receipt = Receipt::new(head.clone(), signed.batch.payments(), *payee);
+            let mut receipt = Receipt::new(head.clone(), &signed.batch, *payee)?;
             receipt.remittances = Some(proof.clone());
             ReceiptDocument::new(&self.membership, &receipt, header.first_sequence)
         });
@@ -283,9 +285,11 @@ impl Interpreter {
             StartAnsweringQueries => {
                 let receipt = signed.ok().map(|signed| signed.create_receipt(None)).transpose()?;
                 let (mut receipts, inbox) = (Vec::from_iter(receipt), coalition.links.subscribe());
-                receipts
-                    .iter_mut()
-                    .for_each(|receipt| receipt.chunks.truncate(command.chunk_count));
+                if let Some(Receipt { payments: PaymentProof::Legacy(chunks), .. }) =
+                    receipts.first_mut()
+                {
+                    chunks.truncate(command.chunk_count);
+                }
                 self.background_tasks.spawn(async move {
                     coalition
                         .answer_receipt_queries(inbox, member, receipts, command.step, interval)

@@ -11,8 +11,8 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    AccountId, Batch, Certificate, CutEntry, Digest, Head, Header, HeaderBody, MerkleTree,
-    PaymentList, Totals,
+    AccountId, AncestorPeaks, Batch, Certificate, Commitments, CutEntry, Digest, Head, Header,
+    HeaderBody, MerkleTree, PaymentList, Totals,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -55,14 +55,13 @@ fn draw_totals(
     let membership = &network.membership;
     let mut rng = StdRng::seed_from_u64(1);
     let draw_payer_totals = |payer: AccountId| {
-        let mut totals = Totals::new(membership);
-        for _ in 0..payment_count / membership.registry.account_count() {
-            let payee = (payer.index() + rng.random_range(1..=payee_count))
-                % membership.registry.account_count();
-            totals
-                .add(AccountId(payee as u32), rng.random_range(1..=MAX_AMOUNT))
-                .expect("no overflow");
-        }
+        let account_count = membership.registry.account_count();
+        let payments = (0..payment_count / account_count).map(|_| {
+            let payee = (payer.index() + rng.random_range(1..=payee_count)) % account_count;
+            (AccountId(payee as u32), rng.random_range(1..=MAX_AMOUNT))
+        });
+        let totals = Totals::default().with_payments(&PaymentList::new(payments));
+        let totals = totals.expect("no overflow");
         (payer, totals)
     };
     membership.registry.accounts().map(draw_payer_totals).collect()
@@ -95,6 +94,8 @@ fn certify_totals(
 /// The ledger checks no chain links and no payments, so the heads have placeholders for those.
 fn certify_bundle(network: &TestNetwork, payers: &[(AccountId, Totals)]) -> Vec<CutEntry> {
     let membership = &network.membership;
+    // A chain of a million headers has ten peaks on average.
+    let peaks = AncestorPeaks { leaf_count: 0x55555, digests: vec![Digest::default(); 10] };
     let create_batch = |(payer, totals): &(AccountId, Totals)| {
         let header = Header {
             payer: *payer,
@@ -106,11 +107,12 @@ fn certify_bundle(network: &TestNetwork, payers: &[(AccountId, Totals)]) -> Vec<
             previous: Digest::default(),
             totals_digest: totals.compute_digest(),
             outflow: totals.compute_outflow(),
-            body: HeaderBody::Payments {
-                payments_root: Digest::default(),
-                remittance_root: Digest::default(),
-                layout: kupari_types::RemittanceLayout::Indexed,
-            },
+            body: HeaderBody::Empty,
+            commitments: Some(Commitments {
+                ancestor_count: peaks.leaf_count,
+                ancestors_root: peaks.compute_root(),
+                pair_count: totals.iter().len() as u32,
+            }),
         };
         Batch::new(
             header.sign(membership, network.keys[payer.index()].as_ref()),
@@ -132,6 +134,7 @@ fn certify_bundle(network: &TestNetwork, payers: &[(AccountId, Totals)]) -> Vec<
     let create_entry = |(index, batch)| CutEntry {
         head: Arc::new(Head::new(batch, &certificate, &tree, index)),
         totals: Arc::new(payers[index].1.clone()),
+        peaks: Arc::new(peaks.clone()),
     };
     batches.iter().enumerate().map(create_entry).collect()
 }

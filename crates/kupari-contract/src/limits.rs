@@ -20,7 +20,7 @@ pub(crate) const ACCOUNT_TRANSACTIONS_PER_MEMBER: usize = 8;
 /// The account lane also has room for this many credits of the issuer.
 pub(crate) const CREDITS_PER_BLOCK: usize = 1_024;
 /// Holds the largest possible checkpoint of the largest committee.
-pub(crate) const CHECKPOINT_LANE_BYTES: usize = 12 << 20;
+pub(crate) const CHECKPOINT_LANE_BYTES: usize = (12 << 20) + (256 << 10);
 
 /// The work of checking one head, in units of one Ed25519 verification. A lock costs one unit.
 pub(crate) const HEAD_WORK: usize = 50;
@@ -31,10 +31,13 @@ pub(crate) const CHECKPOINT_LANE_WORK: usize = 4_096 * (HEAD_WORK + 1);
 pub(crate) const QUEUED_CHECKPOINTS_PER_MEMBER: usize = 3;
 const MAX_QUEUED_CHECKPOINT_BYTES: usize = 512 << 20;
 
-/// Bounds a head with a 16-level Merkle path, without the signer bitmap and totals.
-const MAX_FIXED_BYTES_PER_PAYER: usize = 900;
-/// Bounds a full window of batches: a signed header has under 300 bytes, and a payment 12.
-pub(crate) const MAX_LOCKED_BYTES: usize = MAX_LOCKED_HEADERS * 300 + MAX_LOCKED_PAYMENTS * 12;
+/// A chain with more ancestor peaks has 2^37 - 1 headers, which take 43 years at 100 per second.
+const MAX_PEAK_COUNT: usize = 36;
+/// Bounds a head with a 16-level Merkle path and its peaks, without the signer bitmap and totals.
+const MAX_FIXED_BYTES_PER_PAYER: usize = 950 + MAX_PEAK_COUNT * 32;
+/// Bounds a full window of batches: a signed header has under 320 bytes, and a payment of format 2 has
+/// 12. A window of rows for [`MAX_MEMBER_COUNT`](kupari_types::MAX_MEMBER_COUNT) payees is smaller.
+pub(crate) const MAX_LOCKED_BYTES: usize = MAX_LOCKED_HEADERS * 320 + MAX_LOCKED_PAYMENTS * 12;
 /// Bounds the sender, signature, reference height and length prefixes.
 const MAX_ENVELOPE_BYTES: usize = 128;
 const MAX_VARINT_BYTES: usize = 10;
@@ -114,9 +117,9 @@ mod tests {
 
     #[test]
     fn inclusion_bounds_are_the_documented_ones() {
-        assert_eq!(Limits::new(300).get_inclusion_bound(99), 10);
-        assert_eq!(Limits::new(300).get_inclusion_bound(299), 30);
-        assert_eq!([350, 1_000].map(|count| Limits::new(count).locks_per_turn), [1, 13]);
+        assert_eq!(Limits::new(300).get_inclusion_bound(99), 13);
+        assert_eq!(Limits::new(300).get_inclusion_bound(299), 38);
+        assert_eq!([350, 1_000].map(|count| Limits::new(count).locks_per_turn), [2, 15]);
         assert_eq!(Limits::new(1_000).get_inclusion_bound(333), 334);
     }
 }

@@ -187,9 +187,8 @@ impl Contract {
         let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
         let candidates = seal.candidates.iter().map(Arc::as_ref);
         let tip = self.state.accepted.get_tip(payer).append_checked(candidates);
-        let header = tip.create_seal_header(account.generation, self.state.height);
-        let head = Arc::new(Head::sign_seal(&self.membership, self.signer.as_ref(), header));
-        Some(CutEntry { head, totals: Arc::new(tip.totals().clone()) })
+        let sign_header = |header| Head::sign_seal(&self.membership, self.signer.as_ref(), header);
+        Some(tip.create_seal_entry(account.generation, self.state.height, sign_header))
     }
 }
 

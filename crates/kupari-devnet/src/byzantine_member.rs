@@ -158,7 +158,7 @@ impl Coalition {
     pub async fn sign_payment(&self, payee: u16, amount: u64) -> anyhow::Result<Arc<Batch>> {
         let payee = AccountId::from(payee);
         let remittance = Remittance::new(format!("to-{payee}"), "double spend".into());
-        let remittances = RemittanceSet::new(&rand::random(), [(payee, &remittance)]);
+        let remittances = RemittanceSet::new(&rand::random(), [(payee, amount, &remittance)]);
         let payments = PaymentList::new([(payee, amount)]);
         let header = self.cut.create_payment_header(self.payer, &payments, remittances.root());
         let header = header.with_context(|| format!("there is no member {payee}"))?;

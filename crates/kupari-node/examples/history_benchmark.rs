@@ -97,7 +97,13 @@ fn create_entry(certified: &CertifiedHeader, index: u64) -> Arc<HistoryEntry> {
     };
     let payments = (0..BATCH_PAYMENTS).map(create_payment).collect();
     let signature = kupari_types::crypto::Signature([0; 64]);
-    let body = HistoryBody::Sent(SentBatch { certified, signature, salt_seed: [0; 16], payments });
+    let body = HistoryBody::Sent(SentBatch {
+        certified,
+        signature,
+        salt_seed: [0; 16],
+        payments,
+        totals: Vec::new(),
+    });
     Arc::new(HistoryEntry { time_ms: 0, body })
 }
 

@@ -25,10 +25,11 @@ use kupari_protocol::history::{
 };
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
+use kupari_types::legacy::{GroupProof, RemittanceGroup, RemittanceLayout, SortedPayments};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentList, Receipt,
-    ReceiptGroup, Remittance, RemittanceGroup, RemittanceProof,
+    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentProof, Receipt,
+    ReceiptGroup, Remittance, RemittanceProof,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -96,11 +97,12 @@ impl Generator {
             signature: SIGNATURE,
             salt_seed: [0; 16],
             payments,
+            totals: Vec::new(),
         });
         history.append(Arc::new(HistoryEntry { time_ms, body }))?;
 
         let payees = (0..16).map(|index| AccountId((index / RECEIPT_PAYMENTS) as u32));
-        let chunks = PaymentList::new(payees.map(|payee| (payee, AMOUNT))).select_chunks(MEMBER);
+        let chunks = SortedPayments::new(payees.map(|payee| (payee, AMOUNT))).select_chunks(MEMBER);
         let proof = MerkleTree::new(vec![Digest::default(); 8]).create_proof(0);
         let receipt_count = (BATCH_PAYMENTS / RECEIPT_PAYMENTS) as usize;
         let mut payers = BTreeSet::new();
@@ -121,8 +123,11 @@ impl Generator {
                 },
                 signature: SIGNATURE,
                 payee: MEMBER,
-                chunks: chunks.clone(),
-                remittances: Some(RemittanceProof { group, proof: proof.clone() }),
+                payments: PaymentProof::Legacy(chunks.clone()),
+                remittances: Some(RemittanceProof::Legacy(GroupProof {
+                    group,
+                    proof: proof.clone(),
+                })),
             };
             if !groups.last_mut().is_some_and(|group| group.try_push(&receipt)) {
                 groups.push(ReceiptGroup::new(receipt));
@@ -163,16 +168,13 @@ async fn main() -> Result<()> {
     let (directory, round_count) =
         (Path::new(directory), payment_count.parse::<u64>()? / ROUND_PAYMENTS);
     std::fs::create_dir(directory)?;
-    let network = TestNetwork::new(MEMBER_COUNT.into(), DEPOSIT);
+    let network = TestNetwork::new(MEMBER_COUNT.into(), DEPOSIT).with_legacy_headers();
     let membership = network.membership.clone();
     let batch = network.create_batch(&Cut::new(&membership), MEMBER, &[]);
     let mut certified = network.certify(&batch, &[MEMBER]).certified.clone();
     let (payments_root, remittance_root) = Default::default();
-    certified.header.body = HeaderBody::Payments {
-        payments_root,
-        remittance_root,
-        layout: kupari_types::RemittanceLayout::Indexed,
-    };
+    certified.header.body =
+        HeaderBody::Payments { payments_root, remittance_root, layout: RemittanceLayout::Indexed };
     certified.proof = MerkleTree::new(vec![Digest::default(); 128]).create_proof(0);
     let pairs = vec![SettledPair::default(); usize::from(MEMBER_COUNT) + 1];
     let mut generator =

@@ -10,6 +10,7 @@ pub(crate) mod forgotten;
 mod memory;
 pub(crate) mod query;
 mod record;
+mod sent;
 mod sink;
 pub(crate) mod totals;
 
@@ -20,13 +21,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Digest, Domain};
 
 use crate::api::RequestError;
-pub(crate) use entry::split_payments;
 pub use entry::{
-    AcceptedPayment, HistoryBody, HistoryEntry, ID_KEY_BOUNDS, IdState, SentBatch,
-    derive_spelling_key,
+    AcceptedPayment, HistoryBody, HistoryEntry, ID_KEY_BOUNDS, IdState, derive_spelling_key,
 };
 pub use memory::MemoryHistory;
 pub(crate) use record::HistoryRecord;
+pub use sent::SentBatch;
+pub(crate) use sent::split_payments;
 pub(crate) use sink::HistorySink;
 pub use totals::FeedCheckpoint;
 

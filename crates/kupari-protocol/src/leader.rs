@@ -19,7 +19,7 @@ use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{AccountId, CutEntry, Digest, Time};
+use kupari_types::{AccountId, CutEntry, Digest, Header, Time};
 
 use crate::aggregation::Aggregation;
 use crate::api::{PaymentRequest, Request};
@@ -125,8 +125,12 @@ impl Leader {
         self.aggregation.relay.find_served(digest)
     }
 
-    pub fn iter_batched_payments(&self) -> impl Iterator<Item = &PaymentRequest> {
-        self.step.state().outbox().iter_pending_payments().map(|(_, payment)| &payment.request)
+    pub fn iter_pending_batches(
+        &self,
+    ) -> impl Iterator<Item = (&Header, impl Iterator<Item = &PaymentRequest>)> {
+        self.step.state().outbox().pending().iter().map(|batch| {
+            (&batch.header, batch.payments.iter().map(|(_, payment)| &payment.request))
+        })
     }
 
     pub fn set_session_tag(&mut self, session_tag: SessionTag) {

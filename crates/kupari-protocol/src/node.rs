@@ -14,7 +14,7 @@ use std::sync::Arc;
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
-use kupari_types::{AccountId, Digest, MemberSet, Membership, Time};
+use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -376,9 +376,11 @@ impl<H: HistoryStore> Node<H> {
         self.leader.as_ref()?.find_relayed_bundle(digest)
     }
 
-    /// Iterates over the payments in this leader's pending batch, from the step that has built it.
-    pub fn iter_batched_payments(&self) -> impl Iterator<Item = &PaymentRequest> {
-        self.leader.iter().flat_map(Leader::iter_batched_payments)
+    /// Iterates over this leader's pending headers and their payments, from the step that has built each.
+    pub fn iter_pending_batches(
+        &self,
+    ) -> impl Iterator<Item = (&Header, impl Iterator<Item = &PaymentRequest>)> {
+        self.leader.iter().flat_map(Leader::iter_pending_batches)
     }
 
     /// Returns the node's own view of itself.

@@ -55,7 +55,7 @@ impl Default for Tuning {
             history_page_bytes: 1 << 20,
             feed_checkpoint_bytes: 256 << 10,
             recent_bytes: 4 << 20,
-            max_batch_payments: MAX_BATCH_PAYMENTS,
+            max_batch_payments: MAX_BATCH_PAYMENTS / 8,
             max_pending_batches: 1,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,

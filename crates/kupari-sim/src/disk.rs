@@ -70,7 +70,7 @@ impl Disk {
     /// Iterates over the durable headers of `payer` at `index`, whose encodings start with the
     /// version marker and these two.
     pub fn iter_headers(&self, payer: AccountId, index: u64) -> impl Iterator<Item = Header> + '_ {
-        let finder = memmem::Finder::new(&encode(&(u16::MAX, payer, index))).into_owned();
+        let finder = memmem::Finder::new(&encode(&(0xFFFE_u16, payer.0, index))).into_owned();
         self.iter_payloads().flat_map(move |bytes| {
             let decode_at = |offset| borsh::BorshDeserialize::deserialize(&mut &bytes[offset..]);
             let mut headers = Vec::new();

@@ -1,24 +1,34 @@
 //! A signed header with its payments.
 
 use std::io;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::chain_tip::ChainSummary;
 use crate::crypto::Signature;
-use crate::{
-    Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_SKIPPED_SEQUENCES, Membership, PaymentList,
-    SignedHeader,
-};
+use crate::{Digest, Header, Membership, PaymentList, SignedHeader, Totals};
 
 /// A signed header with its payments. Nothing about it is known to be valid until it passes
 /// [`Batch::verify_signatures`] and [`Cut::check_extension`](crate::Cut::check_extension).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Batch {
     signed: SignedHeader,
     payments: PaymentList,
     #[borsh(skip)]
     digest: Digest,
+    /// Set once the header has been derived from its parent and `payments`.
+    #[borsh(skip)]
+    pub(crate) summary: OnceLock<ChainSummary>,
 }
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.signed, &self.payments) == (&other.signed, &other.payments)
+    }
+}
+
+impl Eq for Batch {}
 
 /// Why a batch cannot be the next one in its payer's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,20 +36,26 @@ pub struct Batch {
 pub enum BatchError {
     #[error("payer is not a member")]
     UnknownPayer,
+    #[error("a payee is not an account")]
+    UnknownPayee,
+    #[error("header has format 1 or 2, but its parent does not")]
+    ObsoleteFormat,
     #[error("index, first_sequence, previous or block_height does not follow the payer's head")]
     NotNext,
-    #[error("payments do not match sequence_count and payments_root")]
+    #[error("payments are malformed, or do not match sequence_count and the body")]
     InvalidPayments,
     #[error("header neither opens a session nor continues the session of its parent")]
     InvalidSession,
-    #[error("totals_digest or outflow does not match the payments, or a total overflows")]
+    #[error(
+        "totals_digest, outflow or commitments differ from the derived ones, or a total overflows"
+    )]
     InvalidTotals,
 }
 
 impl Batch {
     /// Pairs a header with its payments.
     pub fn new(signed: SignedHeader, payments: PaymentList) -> Self {
-        Self { digest: signed.header.compute_digest(), signed, payments }
+        Self { digest: signed.header.compute_digest(), signed, payments, summary: OnceLock::new() }
     }
 
     /// Returns the header.
@@ -60,6 +76,12 @@ impl Batch {
     /// Returns the digest of the header.
     pub fn digest(&self) -> &Digest {
         &self.digest
+    }
+
+    /// Returns the payer's totals after this batch, once a [`ChainTip`](crate::ChainTip) has been
+    /// extended by it.
+    pub fn get_totals(&self) -> Option<&Totals> {
+        Some(&self.summary.get()?.totals)
     }
 
     /// Returns the approximate encoded size, for size limits.
@@ -85,23 +107,6 @@ impl Batch {
         };
         let items: Option<Vec<_>> = batches.into_iter().map(create_item).collect();
         items.is_some_and(|items| membership.registry.verifier().verify_signatures(&items))
-    }
-
-    /// Checks that the payments are the ones that the header commits to.
-    pub(crate) fn check_payments(&self) -> Result<(), BatchError> {
-        let (header, is_empty) = (self.header(), self.payments.iter().len() == 0);
-        let count = header.sequence_count as usize;
-        let is_valid = match &header.body {
-            HeaderBody::Payments { payments_root, .. } => {
-                (1..=MAX_BATCH_PAYMENTS).contains(&count)
-                    && self.payments.is_complete(count)
-                    && self.payments.compute_root() == *payments_root
-            }
-            HeaderBody::Skip { .. } => is_empty && header.sequence_count <= MAX_SKIPPED_SEQUENCES,
-            HeaderBody::Empty => is_empty && count == 0,
-            HeaderBody::Seal { .. } => false,
-        };
-        is_valid.then_some(()).ok_or(BatchError::InvalidPayments)
     }
 }
 

@@ -1,22 +1,35 @@
 //! How a header follows from its parent. Payers, endorsers and the ledger all use these rules.
+//!
+//! One function derives every header, and validation compares a header with its result, so no field
+//! can be left unchecked.
 
-use std::borrow::Cow;
+use std::sync::Arc;
 
 use crate::header::get_first_index;
+use crate::legacy::{self, RemittanceLayout};
 use crate::{
-    AccountId, Batch, BatchError, Digest, Generation, Header, HeaderBody, MAX_BATCH_PAYMENTS,
-    PaymentList, RemittanceLayout, Totals,
+    AccountId, AncestorPeaks, Batch, BatchError, Commitments, CutEntry, Digest, Generation, Head,
+    Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, MerkleTree, PaymentList, Row, Totals,
+    get_generation,
 };
 
 /// The most headers that an endorser locks above a payer's certified head.
 pub const MAX_LOCKED_HEADERS: usize = 16;
-/// The most payments in those headers together. It bounds the state that one payer can occupy.
-pub const MAX_LOCKED_PAYMENTS: usize = 2 * MAX_BATCH_PAYMENTS;
+/// The most rows in those headers together. Only batches of formats 1 and 2 can exceed it.
+pub const MAX_LOCKED_PAYMENTS: usize = MAX_LOCKED_HEADERS * MAX_BATCH_ROWS;
 /// The most sequence numbers that a skip uses up.
 pub const MAX_SKIPPED_SEQUENCES: u32 = (MAX_LOCKED_HEADERS * MAX_BATCH_PAYMENTS) as u32;
 /// A seal can drop a window of certified skips, and a window of endorsed payments above them. It
 /// uses up all their sequence numbers, so that no member is asked to endorse one of them again.
 const SEAL_SEQUENCE_COUNT: u32 = (MAX_LOCKED_HEADERS as u32 + 1) * MAX_SKIPPED_SEQUENCES;
+
+/// What a header commits to, and its child is derived from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ChainSummary {
+    pub totals: Arc<Totals>,
+    /// Empty unless the header has format 3.
+    pub peaks: Arc<AncestorPeaks>,
+}
 
 /// The last header of a chain, certified or not, with the totals after it.
 #[derive(Clone, Debug)]
@@ -25,7 +38,11 @@ pub struct ChainTip<'a> {
     /// `None` for an empty chain.
     pub(crate) header: Option<&'a Header>,
     pub(crate) digest: &'a Digest,
-    pub(crate) totals: Cow<'a, Totals>,
+    pub(crate) summary: ChainSummary,
+    /// The ids below this are the accounts and the ledger.
+    pub(crate) payee_count: usize,
+    /// Whether the next header is derived in format 1 or 2.
+    pub(crate) has_legacy_child: bool,
 }
 
 impl<'a> ChainTip<'a> {
@@ -36,7 +53,7 @@ impl<'a> ChainTip<'a> {
 
     /// Returns the totals.
     pub fn totals(&self) -> &Totals {
-        &self.totals
+        &self.summary.totals
     }
 
     /// Returns the sum of the totals.
@@ -44,103 +61,254 @@ impl<'a> ChainTip<'a> {
         self.header.map_or(0, |header| header.outflow)
     }
 
+    /// Returns the entry of a cut that ends here. `head` certifies the last header.
+    pub fn into_entry(self, head: Arc<Head>) -> CutEntry {
+        self.summary.into_entry(head)
+    }
+
+    /// Returns this tip, with its next header in the format of earlier releases.
+    pub fn with_legacy_child(self) -> Self {
+        Self { has_legacy_child: true, ..self }
+    }
+
     /// Returns the next header, or `None` if a payee is unknown or a total overflows.
     pub fn create_payment_header(
         &self,
         payments: &PaymentList,
-        remittance_root: Digest,
+        details_root: Digest,
     ) -> Option<Header> {
-        let totals = self.totals.with_payments(payments)?;
         // Only the sorted layout has an encoding without a session.
         let layout = match self.header.is_some_and(Header::is_version_1) {
             true => RemittanceLayout::Sorted,
             false => RemittanceLayout::Indexed,
         };
-        let body = HeaderBody::Payments {
-            payments_root: payments.compute_root(),
-            remittance_root,
-            layout,
+        let (root, remittance_root) = (Digest::default(), details_root);
+        let body = match self.has_legacy_child {
+            true => HeaderBody::Payments { payments_root: root, remittance_root, layout },
+            false => HeaderBody::Rows { row_count: 0, rows_root: root, details_root },
         };
-        let count = payments.iter().len().try_into().ok()?;
-        let header = self.create_header(count, totals.compute_digest(), body);
-        Some(Header { outflow: totals.compute_outflow(), ..header })
+        self.check_payees(payments).ok()?;
+        Some(self.derive_child(body, 0, payments)?.0)
     }
 
     /// Returns the next header as a skip that uses up `sequence_count` numbers.
     pub fn create_skip_header(&self, sequence_count: u32, nonce: [u8; 16]) -> Header {
-        self.create_header(sequence_count, self.totals.compute_digest(), HeaderBody::Skip { nonce })
+        self.derive_child_without_payments(HeaderBody::Skip { nonce }, sequence_count).0
     }
 
     /// Returns the next header of the session, without payments.
     pub fn create_empty_header(&self) -> Header {
-        self.create_header(0, self.totals.compute_digest(), HeaderBody::Empty)
+        self.derive_child_without_payments(HeaderBody::Empty, 0).0
     }
 
-    /// Returns the header with which the block at `block_height` starts `generation`.
-    pub fn create_seal_header(&self, generation: Generation, block_height: u64) -> Header {
+    /// Returns the entry with which the block at `block_height` starts `generation`. `sign_header`
+    /// gives its header the ledger's certificate.
+    pub fn create_seal_entry(
+        &self,
+        generation: Generation,
+        block_height: u64,
+        sign_header: impl FnOnce(Header) -> Head,
+    ) -> CutEntry {
         let (previous, previous_index) = match self.header {
             Some(&Header { previous, body: HeaderBody::Seal { previous_index }, .. }) => {
                 (previous, previous_index)
             }
             _ => (*self.digest, self.index()),
         };
-        let body = HeaderBody::Seal { previous_index };
-        let header = self.create_header(SEAL_SEQUENCE_COUNT, self.totals.compute_digest(), body);
+        let count =
+            if self.has_legacy_child { legacy::SEAL_SEQUENCE_COUNT } else { SEAL_SEQUENCE_COUNT };
+        let (header, summary) =
+            self.derive_child_without_payments(HeaderBody::Seal { previous_index }, count);
         let index = get_first_index(generation);
-        Header { index, previous, session: None, block_height, ..header }
+        let header = Header { index, previous, session: None, block_height, ..header };
+        summary.into_entry(Arc::new(sign_header(header)))
     }
 
-    /// Returns the next header, with the outflow and the block height of its parent.
-    pub(crate) fn create_header(
+    pub(crate) fn derive_child_without_payments(
         &self,
-        sequence_count: u32,
-        totals_digest: Digest,
         body: HeaderBody,
-    ) -> Header {
-        Header {
+        sequence_count: u32,
+    ) -> (Header, ChainSummary) {
+        self.derive_child(body, sequence_count, &PaymentList::default()).expect("no total changes")
+    }
+
+    /// Returns the next header with the block height of its parent, or `None` if a total overflows.
+    /// In a `body` with payments, it derives the count and the root of `payments`, and ignores
+    /// `sequence_count`.
+    pub(crate) fn derive_child(
+        &self,
+        mut body: HeaderBody,
+        mut sequence_count: u32,
+        payments: &PaymentList,
+    ) -> Option<(Header, ChainSummary)> {
+        let summary = self.derive_summary(payments)?;
+        match &mut body {
+            HeaderBody::Rows { row_count, rows_root, .. } => {
+                let leaves = payments.iter_leaves(payments.select_totals(&summary.totals));
+                *rows_root = MerkleTree::compute_root(leaves.map(|leaf| leaf.compute_digest()));
+                (*row_count, sequence_count) =
+                    (payments.iter().len() as u32, payments.count_payments());
+            }
+            HeaderBody::Payments { payments_root, .. } => {
+                *payments_root = payments.as_legacy()?.compute_root();
+                sequence_count = payments.count_payments();
+            }
+            _ => {}
+        }
+        let commitments = (!self.has_legacy_child).then(|| {
+            let old_pair_count = (self.header.and_then(|parent| parent.commitments))
+                .map_or_else(|| self.totals().iter().len() as u32, |parent| parent.pair_count);
+            let new_rows = payments.iter().filter(|row| self.totals().get(row.payee) == 0);
+            Commitments {
+                ancestor_count: summary.peaks.leaf_count,
+                ancestors_root: summary.peaks.compute_root(),
+                pair_count: old_pair_count + new_rows.count() as u32,
+            }
+        });
+        let amount: u128 = payments.iter().map(|row| u128::from(row.amount)).sum();
+        let header = Header {
             payer: self.payer,
             index: self.index().saturating_add(1),
             first_sequence: self.header.map_or(1, Header::next_sequence),
             sequence_count,
             previous: *self.digest,
-            totals_digest,
-            outflow: self.outflow(),
-            session: match body {
-                HeaderBody::Skip { nonce } => Some(u128::from_le_bytes(nonce) as u64),
-                _ => self.header.and_then(|parent| parent.session),
-            },
+            totals_digest: summary.totals.compute_digest(),
+            outflow: self.outflow() + amount,
+            session: self.derive_session(&body, self.has_legacy_child),
             block_height: self.header.map_or(0, |parent| parent.block_height),
             body,
+            commitments,
+        };
+        Some((header, summary))
+    }
+
+    /// No session has headers of format 3 and of an older one.
+    fn derive_session(&self, body: &HeaderBody, is_legacy: bool) -> Option<u64> {
+        match *body {
+            HeaderBody::Skip { nonce } => Some(u128::from_le_bytes(nonce) as u64),
+            _ => self.header.filter(|parent| parent.is_legacy() == is_legacy)?.session,
         }
+    }
+
+    fn derive_summary(&self, payments: &PaymentList) -> Option<ChainSummary> {
+        let totals = self.totals().with_payments(payments)?;
+        if self.has_legacy_child {
+            return Some(ChainSummary { totals: totals.into(), peaks: self.summary.peaks.clone() });
+        }
+        let mut peaks = AncestorPeaks::clone(&self.summary.peaks);
+        // A seal is never an ancestor. One in an old format has no peaks, so the range starts with the
+        // header that it sealed.
+        match self.header {
+            Some(parent) if !parent.is_seal() => peaks.append_leaf(*self.digest),
+            Some(seal @ Header { body: HeaderBody::Seal { previous_index: 1.. }, .. })
+                if seal.is_legacy() =>
+            {
+                peaks.append_leaf(seal.previous)
+            }
+            _ => {}
+        }
+        Some(ChainSummary { totals: totals.to_sparse().into(), peaks: peaks.into() })
     }
 
     /// Checks that `batch` is a valid next batch, apart from signature and funds, and returns the
     /// tip after it.
     pub fn check_extension(&self, batch: &'a Batch) -> Result<Self, BatchError> {
-        let header = batch.header();
-        let expected = self.create_header(0, Digest::default(), header.body.clone());
-        let get_position =
-            |header: &Header| (header.payer, header.index, header.first_sequence, header.previous);
-        if get_position(header) != get_position(&expected)
-            || header.block_height < expected.block_height
-        {
-            return Err(BatchError::NotNext);
+        self.check_position(batch.header())?;
+        self.check_session(batch.header())?;
+        self.check_payments(batch.header(), batch.payments())?;
+        let summary = self.find_summary(batch)?;
+        Ok(self.with_last_batch(batch, summary))
+    }
+
+    fn check_position(&self, header: &Header) -> Result<(), BatchError> {
+        let is_next = (header.payer, header.previous) == (self.payer, *self.digest)
+            && self.index().checked_add(1) == Some(header.index)
+            && header.generation() == get_generation(self.index())
+            && header.first_sequence == self.header.map_or(1, Header::next_sequence)
+            && header.first_sequence.checked_add(header.sequence_count.into()).is_some()
+            && header.block_height >= self.header.map_or(0, |parent| parent.block_height);
+        is_next.then_some(()).ok_or(BatchError::NotNext)
+    }
+
+    /// Every generation opens with a skip. A payer whose first skip is certified therefore knows
+    /// that it signed no payment in that generation.
+    fn check_session(&self, header: &Header) -> Result<(), BatchError> {
+        if header.is_legacy() && self.totals().dense_count().is_none() {
+            return Err(BatchError::ObsoleteFormat);
         }
-        // Every generation opens with a skip. A payer whose first skip is certified therefore knows
-        // that it signed no payment in that generation.
+        let session = self.derive_session(&header.body, header.is_legacy());
         let has_session = match header.is_version_1() {
             true => self.header.map_or(header.is_skip(), Header::is_version_1),
-            false => expected.session.is_some() && header.session == expected.session,
+            false => session.is_some() && header.session == session,
         };
-        if !has_session {
-            return Err(BatchError::InvalidSession);
+        has_session.then_some(()).ok_or(BatchError::InvalidSession)
+    }
+
+    fn check_payments(&self, header: &Header, payments: &PaymentList) -> Result<(), BatchError> {
+        let (count, row_count) = (header.sequence_count, payments.iter().len());
+        let is_valid_row = |row: Row| {
+            ![self.payer, AccountId::ISSUER].contains(&row.payee)
+                && (1..=row.amount).contains(&row.payment_count.into())
+        };
+        let is_valid = match (&header.body, header.is_legacy()) {
+            (HeaderBody::Rows { .. }, false) => {
+                payments.as_legacy().is_none()
+                    && row_count <= MAX_BATCH_ROWS
+                    && count as usize <= MAX_BATCH_PAYMENTS
+                    && count == payments.count_payments()
+                    && payments.iter().all(is_valid_row)
+            }
+            (HeaderBody::Payments { .. }, true) => {
+                let dense_count = self.totals().dense_count();
+                (1..=legacy::MAX_BATCH_PAYMENTS).contains(&(count as usize))
+                    && payments.as_legacy().is_some_and(|list| list.is_complete(count as usize))
+                    && payments.iter().all(|row| Some(row.payee.0) < dense_count)
+            }
+            (HeaderBody::Skip { .. }, false) => row_count == 0 && count <= MAX_SKIPPED_SEQUENCES,
+            (HeaderBody::Skip { .. }, true) => {
+                row_count == 0 && count <= legacy::MAX_SKIPPED_SEQUENCES
+            }
+            (HeaderBody::Empty, _) => row_count == 0 && count == 0,
+            _ => false,
+        };
+        is_valid.then_some(()).ok_or(BatchError::InvalidPayments)?;
+        self.check_payees(payments)
+    }
+
+    fn check_payees(&self, payments: &PaymentList) -> Result<(), BatchError> {
+        let are_known = payments.iter().all(|row| row.payee.index() < self.payee_count);
+        are_known.then_some(()).ok_or(BatchError::UnknownPayee)
+    }
+
+    /// Returns the summary after `batch`, if its header is the one that this tip and its payments
+    /// determine. A header identifies its parent, so the result is cached in the batch.
+    fn find_summary(&self, batch: &Batch) -> Result<ChainSummary, BatchError> {
+        if let Some(summary) = batch.summary.get() {
+            return Ok(summary.clone());
         }
-        batch.check_payments()?;
-        let tip = self.extend(batch).filter(|tip| {
-            tip.totals.compute_outflow() == header.outflow
-                && tip.totals.compute_digest() == header.totals_digest
-        });
-        tip.ok_or(BatchError::InvalidTotals)
+        let header = batch.header();
+        let parent = Self { has_legacy_child: header.is_legacy(), ..self.clone() };
+        let (derived, summary) = parent
+            .derive_child(header.body.clone(), header.sequence_count, batch.payments())
+            .ok_or(BatchError::InvalidTotals)?;
+        if derived.body != header.body {
+            return Err(BatchError::InvalidPayments);
+        }
+        if *header
+            != (Header { session: header.session, block_height: header.block_height, ..derived })
+        {
+            return Err(BatchError::InvalidTotals);
+        }
+        self.cache_summary(batch, &summary);
+        Ok(summary)
+    }
+
+    /// Stores the `summary` that was derived together with the header of `batch`. After an invalid
+    /// parent it proves nothing, because other payments may give the same parent other totals.
+    pub(crate) fn cache_summary(&self, batch: &Batch, summary: &ChainSummary) {
+        if self.header.is_none_or(|parent| parent.totals_digest == self.totals().compute_digest()) {
+            batch.summary.get_or_init(|| summary.clone());
+        }
     }
 
     /// Returns the tip after `batches`.
@@ -149,17 +317,23 @@ impl<'a> ChainTip<'a> {
     ///
     /// May panic unless each batch passed [`ChainTip::check_extension`] after the one before.
     pub fn append_checked(self, batches: impl IntoIterator<Item = &'a Batch>) -> Self {
-        let tip = batches.into_iter().try_fold(self, |tip, batch| tip.extend(batch));
-        tip.expect("check_extension added these totals")
+        batches.into_iter().fold(self, |tip, batch| {
+            // Scripted Byzantine members also build on batches that are invalid.
+            let summary = tip.find_summary(batch).ok().or_else(|| {
+                let parent = Self { has_legacy_child: batch.header().is_legacy(), ..tip.clone() };
+                parent.derive_summary(batch.payments())
+            });
+            tip.with_last_batch(batch, summary.expect("check_extension added these totals"))
+        })
     }
 
-    fn extend(&self, batch: &'a Batch) -> Option<Self> {
-        let totals = Cow::Owned(self.totals.with_payments(batch.payments())?);
-        Some(Self {
-            payer: self.payer,
-            header: Some(batch.header()),
-            digest: batch.digest(),
-            totals,
-        })
+    pub(crate) fn with_last_batch(&self, batch: &'a Batch, summary: ChainSummary) -> Self {
+        Self { header: Some(batch.header()), digest: batch.digest(), summary, ..*self }
+    }
+}
+
+impl ChainSummary {
+    pub fn into_entry(self, head: Arc<Head>) -> CutEntry {
+        CutEntry { head, totals: self.totals, peaks: self.peaks }
     }
 }

@@ -1,22 +1,25 @@
 //! One certified head per payer, with its totals.
 
-use std::borrow::Cow;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::chain_tip::ChainSummary;
 use crate::{
-    AccountId, Batch, BatchError, CertificateError, CertificateVerifier, ChainTip, Digest, Head,
-    Header, Membership, PaymentList, Totals,
+    AccountId, AncestorPeaks, Batch, BatchError, CertificateError, CertificateVerifier, ChainTip,
+    Digest, Head, Header, Membership, PaymentList, Totals,
 };
 
 /// One payer's part of a cut.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CutEntry {
     /// The certified head.
     pub head: Arc<Head>,
     /// The totals that the head commits to.
     pub totals: Arc<Totals>,
+    /// The peaks over the head's ancestors. Empty, and not encoded, unless it has format 3.
+    pub peaks: Arc<AncestorPeaks>,
 }
 
 /// Why a [`CutEntry`] is invalid.
@@ -25,7 +28,7 @@ pub struct CutEntry {
 pub enum CutError {
     #[error("payer {0} is not a member")]
     UnknownPayer(AccountId),
-    #[error("totals of payer {0} do not match its head")]
+    #[error("totals or ancestor peaks of payer {0} do not match its head")]
     InvalidTotals(AccountId),
     #[error("head of payer {0} was executed by a seal, which replaces it")]
     SealedHead(AccountId),
@@ -51,10 +54,7 @@ impl CutEntry {
         if !membership.registry.contains(header.payer) {
             return Err(CutError::UnknownPayer(header.payer));
         }
-        if self.totals.iter().count() != membership.registry.account_count() + 1
-            || self.totals.compute_digest() != header.totals_digest
-            || self.totals.compute_outflow() != header.outflow
-        {
+        if !self.matches_header(membership) {
             return Err(CutError::InvalidTotals(header.payer));
         }
         if self.head.is_from_ledger() && !header.is_seal() {
@@ -65,13 +65,82 @@ impl CutEntry {
         }
         verifier.verify_head(&self.head).map_err(|error| CutError::InvalidHead(header.payer, error))
     }
+
+    fn matches_header(&self, membership: &Membership) -> bool {
+        let (header, ledger_payee) = (self.head.header(), membership.config.ledger_payee());
+        let (mut pair_count, mut are_payees_known) = (0, true);
+        self.totals.visit_pairs(|(payee, _)| {
+            pair_count += 1;
+            are_payees_known &= payee == ledger_payee || membership.registry.contains(payee);
+        });
+        let has_valid_format = match header.commitments {
+            Some(commitments) => {
+                self.totals.dense_count().is_none()
+                    && commitments.pair_count == pair_count
+                    && self.peaks.matches_header(header)
+            }
+            None => self.totals.dense_count() == Totals::new(membership).dense_count(),
+        };
+        has_valid_format
+            && are_payees_known
+            && self.totals.compute_digest() == header.totals_digest
+            && self.totals.compute_outflow() == header.outflow
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+impl BorshSerialize for CutEntry {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.head.serialize(writer)?;
+        write_summary(Some(&self.head), &self.totals, &self.peaks, writer)
+    }
+}
+
+impl BorshDeserialize for CutEntry {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let head = Arc::deserialize_reader(reader)?;
+        Ok(read_summary(Some(&head), reader)?.into_entry(head))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Chain {
     head: Option<Arc<Head>>,
     head_digest: Digest,
-    totals: Arc<Totals>,
+    summary: ChainSummary,
+}
+
+impl BorshSerialize for Chain {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.head, self.head_digest).serialize(writer)?;
+        write_summary(self.head.as_ref(), &self.summary.totals, &self.summary.peaks, writer)
+    }
+}
+
+impl BorshDeserialize for Chain {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (head, head_digest): (Option<_>, _) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { summary: read_summary(head.as_ref(), reader)?, head, head_digest })
+    }
+}
+
+fn has_peaks(head: Option<&Arc<Head>>) -> bool {
+    head.is_some_and(|head| !head.header().is_legacy())
+}
+
+fn write_summary(
+    head: Option<&Arc<Head>>,
+    totals: &Totals,
+    peaks: &AncestorPeaks,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    totals.serialize(writer)?;
+    if has_peaks(head) { peaks.serialize(writer) } else { Ok(()) }
+}
+
+fn read_summary(head: Option<&Arc<Head>>, reader: &mut impl Read) -> io::Result<ChainSummary> {
+    let totals = Arc::deserialize_reader(reader)?;
+    let peaks = if has_peaks(head) { Arc::deserialize_reader(reader)? } else { Arc::default() };
+    Ok(ChainSummary { totals, peaks })
 }
 
 /// Everything that a member knows to be saved. Clones share their totals.
@@ -91,8 +160,9 @@ pub struct Cut {
 impl Cut {
     /// Returns the cut in which every chain is empty.
     pub fn new(membership: &Membership) -> Self {
-        let totals = Arc::new(Totals::new(membership));
-        let chain = Chain { head: None, head_digest: *membership.config.network_id(), totals };
+        let summary =
+            ChainSummary { totals: Totals::new(membership).into(), peaks: Arc::default() };
+        let chain = Chain { head: None, head_digest: *membership.config.network_id(), summary };
         let member_count = membership.registry.account_count();
         Self { chains: vec![chain; member_count], inflows: vec![0; member_count + 1] }
     }
@@ -110,7 +180,7 @@ impl Cut {
     /// Returns the head of `payer` with its totals, unless its chain is empty.
     pub fn get_entry(&self, payer: AccountId) -> Option<CutEntry> {
         let chain = &self.chains[payer.index()];
-        Some(CutEntry { head: chain.head.clone()?, totals: chain.totals.clone() })
+        Some(chain.summary.clone().into_entry(chain.head.clone()?))
     }
 
     /// Returns the index of the head of `payer`, or 0 for an empty chain.
@@ -125,7 +195,7 @@ impl Cut {
 
     /// Returns the totals of `payer`.
     pub fn get_totals(&self, payer: AccountId) -> &Totals {
-        &self.chains[payer.index()].totals
+        &self.chains[payer.index()].summary.totals
     }
 
     /// Returns the sum of all payments and withdrawals by `member`.
@@ -145,9 +215,15 @@ impl Cut {
 
     /// Returns the certified end of the chain of `payer`.
     pub fn get_tip(&self, payer: AccountId) -> ChainTip<'_> {
-        let Chain { head, head_digest, totals } = &self.chains[payer.index()];
-        let header = head.as_deref().map(Head::header);
-        ChainTip { payer, header, digest: head_digest, totals: Cow::Borrowed(totals) }
+        let Chain { head, head_digest, summary } = &self.chains[payer.index()];
+        ChainTip {
+            payer,
+            header: head.as_deref().map(Head::header),
+            digest: head_digest,
+            summary: summary.clone(),
+            payee_count: self.inflows.len(),
+            has_legacy_child: false,
+        }
     }
 
     /// Returns the next header of `payer`, or `None` if a payee is unknown or a total overflows.
@@ -155,9 +231,9 @@ impl Cut {
         &self,
         payer: AccountId,
         payments: &PaymentList,
-        remittance_root: Digest,
+        details_root: Digest,
     ) -> Option<Header> {
-        self.get_tip(payer).create_payment_header(payments, remittance_root)
+        self.get_tip(payer).create_payment_header(payments, details_root)
     }
 
     /// Returns the next header of `payer` as a skip that uses up `sequence_count` numbers.
@@ -183,13 +259,12 @@ impl Cut {
     ///
     /// May panic if `batch` did not pass [`Cut::check_extension`].
     pub fn apply_batch(&mut self, batch: &Batch, head: Arc<Head>) {
-        let chain = &mut self.chains[batch.header().payer.index()];
-        chain.head = Some(head);
-        chain.head_digest = *batch.digest();
-        let totals = Arc::make_mut(&mut chain.totals);
-        for payment in batch.payments().iter() {
-            totals.add(payment.payee, payment.amount).expect("check_extension added these totals");
-            self.inflows[payment.payee.index()] += u128::from(payment.amount);
+        let payer = batch.header().payer;
+        let summary = self.get_tip(payer).append_checked([batch]).summary;
+        self.chains[payer.index()] =
+            Chain { head: Some(head), head_digest: *batch.digest(), summary };
+        for row in batch.payments().iter() {
+            self.inflows[row.payee.index()] += u128::from(row.amount);
         }
     }
 
@@ -203,10 +278,10 @@ impl Cut {
         let chain = &mut self.chains[header.payer.index()];
         chain.head = Some(entry.head.clone());
         chain.head_digest = header.compute_digest();
-        let old_totals = std::mem::replace(&mut chain.totals, entry.totals.clone());
-        for (inflow, (payee, total)) in self.inflows.iter_mut().zip(entry.totals.iter()) {
-            *inflow = *inflow - u128::from(old_totals.get(payee)) + u128::from(total);
-        }
+        let summary = ChainSummary { totals: entry.totals.clone(), peaks: entry.peaks.clone() };
+        let old_totals = std::mem::replace(&mut chain.summary, summary).totals;
+        old_totals.visit_pairs(|(payee, total)| self.inflows[payee.index()] -= u128::from(total));
+        entry.totals.visit_pairs(|(payee, total)| self.inflows[payee.index()] += u128::from(total));
         true
     }
 

@@ -86,6 +86,11 @@ impl Digest {
         value.serialize(&mut writer).expect("writing to a hash cannot fail");
         Self(writer.0.finalize().into())
     }
+
+    /// Like [`Digest::compute`], for a value whose encoding is `bytes`.
+    pub(crate) fn hash_encoded(domain: Domain, bytes: &[u8]) -> Self {
+        Self(Sha256::new_with_prefix([domain as u8]).chain_update(bytes).finalize().into())
+    }
 }
 
 struct HashWriter(Sha256);

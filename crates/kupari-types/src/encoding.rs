@@ -48,12 +48,8 @@ pub fn create_decode_error(message: &'static str) -> io::Error {
 }
 
 /// Appends `value` in LEB128.
-pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
+pub fn write_varint(output: &mut Vec<u8>, value: u64) {
+    encode_varint(&value, output).expect("writing to a Vec cannot fail");
 }
 
 /// Consumes one LEB128 integer. Returns `None` if it is truncated, overlong or above `u64::MAX`.
@@ -69,6 +65,32 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
         }
     }
     None
+}
+
+/// Reads one LEB128 integer that fits in `T`.
+pub fn decode_varint<T: TryFrom<u64>>(reader: &mut impl io::Read) -> io::Result<T> {
+    let mut bytes = [0; 10];
+    for byte in &mut bytes {
+        *byte = u8::deserialize_reader(reader)?;
+        if *byte < 0x80 {
+            break;
+        }
+    }
+    let value = read_varint(&mut &bytes[..]).and_then(|value| value.try_into().ok());
+    value.ok_or_else(|| create_decode_error("a varint is overlong or out of range"))
+}
+
+/// Writes `value` in LEB128.
+pub fn encode_varint<T: Copy + Into<u64>>(
+    value: &T,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    let mut value: u64 = (*value).into();
+    while value >= 0x80 {
+        writer.write_all(&[value as u8 | 0x80])?;
+        value >>= 7;
+    }
+    writer.write_all(&[value as u8])
 }
 
 #[cfg(test)]

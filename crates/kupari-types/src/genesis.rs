@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{
     Endorsement, EndorsementKey, PublicKey, Signature, Signer, verify_member_keys,
 };
-use crate::{Currency, Digest, Domain, Header, RemittanceLayout};
+use crate::{Currency, Digest, Domain, Header, legacy::RemittanceLayout};
 
 /// The largest supported committee.
 pub const MAX_MEMBER_COUNT: usize = 1024;

@@ -5,7 +5,8 @@ mod format;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Signature, Signer};
-use crate::{AccountId, Digest, Domain, Membership, RemittanceLayout};
+use crate::legacy::RemittanceLayout;
+use crate::{AccountId, Digest, Domain, Membership};
 
 /// The bits of an index that count headers within a generation. The others are the generation, so
 /// comparing indexes orders headers by generation first.
@@ -51,12 +52,34 @@ pub struct Header {
     pub session: Option<u64>,
     /// A ledger block that existed before this header did. It never decreases along a chain.
     pub block_height: u64,
+    /// `None` in a header of [format 1 or 2](crate::legacy).
+    pub commitments: Option<Commitments>,
+}
+
+/// The fields that only a header of format 3 has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commitments {
+    /// The number of leaves under `ancestors_root`.
+    pub ancestor_count: u64,
+    /// The root of the Merkle mountain range over the earlier headers, except seals.
+    pub ancestors_root: Digest,
+    /// The number of nonzero totals.
+    pub pair_count: u32,
 }
 
 /// The kind of a batch and the commitments to its contents.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HeaderBody {
-    /// A batch of one or more payments.
+    /// One row for each payee.
+    Rows {
+        /// The number of rows, which may be 0.
+        row_count: u32,
+        /// The Merkle root of the [row leaves](crate::RowLeaf).
+        rows_root: Digest,
+        /// The Merkle root of one sum tree per row, followed by the failed ids.
+        details_root: Digest,
+    },
+    /// One or more payments in format 1 or 2.
     Payments {
         /// The Merkle root of the payment chunks.
         payments_root: Digest,
@@ -129,10 +152,15 @@ impl Header {
 
     /// Returns whether the batch has payments.
     pub fn has_payments(&self) -> bool {
-        matches!(self.body, HeaderBody::Payments { .. })
+        matches!(self.body, HeaderBody::Rows { row_count: 1.., .. } | HeaderBody::Payments { .. })
     }
 
-    /// Returns the layout of the remittance tree, if the batch has payments.
+    /// Returns whether this header has format 1 or 2.
+    pub fn is_legacy(&self) -> bool {
+        self.commitments.is_none()
+    }
+
+    /// Returns the layout of the remittance tree, if the batch has payments in format 1 or 2.
     pub fn get_remittance_layout(&self) -> Option<RemittanceLayout> {
         match self.body {
             HeaderBody::Payments { layout, .. } => Some(layout),

@@ -6,6 +6,7 @@
 //! A [`Receipt`] proves one payment to anyone who has the [`Genesis`] file.
 
 mod account_id;
+mod ancestors;
 mod batch;
 mod certificate;
 mod chain_tip;
@@ -13,51 +14,58 @@ mod compact_batch;
 pub mod crypto;
 mod currency;
 mod cut;
+mod details;
 mod digest;
 pub mod encoding;
 mod fair_share;
-pub mod format3;
 mod genesis;
 mod header;
 mod iso_account;
 pub mod ledger;
+pub mod legacy;
 mod log_position;
 mod member_set;
 mod membership;
 mod merkle;
-mod payment;
 mod rate;
 mod receipt;
 mod receipt_group;
 mod remittance;
+mod rows;
 pub mod testing;
 pub mod text;
 mod time;
 mod totals;
 
 pub use account_id::AccountId;
+pub use ancestors::{AncestorPeaks, AncestorProof, AncestorTree};
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
 pub use chain_tip::{ChainTip, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES};
 pub use compact_batch::CompactBatch;
 pub use currency::{Currency, CurrencySyntaxError};
 pub use cut::{Cut, CutEntry, CutError};
+pub use details::{
+    BLOCK_PAYMENTS, Detail, DetailsProof, FailedIds, FailureReason, Salt, Secret, SumNode,
+};
 pub use digest::{Digest, Domain};
 pub use fair_share::{FairShare, ShareLimits, Usage};
 pub use genesis::{Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, Parameters};
-pub use header::{Generation, Header, HeaderBody, MAX_GENERATION, SignedHeader, get_generation};
+pub use header::{
+    Commitments, Generation, Header, HeaderBody, MAX_GENERATION, SignedHeader, get_generation,
+};
 pub use iso_account::{MAX_ACCOUNT_ID_CHARS, format_account_id};
 pub use log_position::{Position, Term};
 pub use member_set::MemberSet;
 pub use membership::{AccountRegistry, Committee, Membership, NetworkConfig};
 pub use merkle::{MerkleProof, MerkleTree};
-pub use payment::{MAX_BATCH_PAYMENTS, Payment, PaymentChunk, PaymentList};
 pub use rate::RateLimit;
-pub use receipt::{MAX_RECEIPT_BYTES, Receipt, ReceiptError, Transfer};
+pub use receipt::{MAX_RECEIPT_BYTES, PaymentProof, Receipt, ReceiptError, Transfer};
 pub use receipt_group::ReceiptGroup;
 pub use remittance::{
-    MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceGroup,
-    RemittanceLayout, RemittanceProof, RemittanceSet,
+    MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceProof,
+    RemittanceSet,
 };
+pub use rows::{MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Row, RowLeaf, RowProof};
 pub use time::Time;
 pub use totals::Totals;

@@ -19,7 +19,7 @@ pub struct MerkleTree {
 }
 
 /// The path from one leaf to the root.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MerkleProof {
     /// The index of the leaf.
     pub leaf_index: u16,

@@ -1,20 +1,30 @@
-//! Proofs of single payments.
+//! Proofs of payments.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
 use crate::encoding::decode_bounded_list;
+use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
-    AccountId, CertificateError, CertificateVerifier, CertifiedHeader, Head, HeaderBody, Payment,
-    PaymentChunk, PaymentList, Remittance, RemittanceProof,
+    AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
+    DetailsProof, Head, HeaderBody, MerkleTree, PaymentList, Remittance, RemittanceProof, RowLeaf,
+    RowProof,
 };
 
-/// Above the encoded size of any valid receipt. Lengths, rows and paths add less than 64 bytes per payment.
+/// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
+/// rows and paths add less than 64 bytes per payment.
 pub const MAX_RECEIPT_BYTES: usize =
-    crate::MAX_BATCH_REMITTANCE_BYTES + 64 * crate::MAX_BATCH_PAYMENTS;
-const MAX_CHUNK_COUNT: usize = crate::MAX_BATCH_PAYMENTS / crate::payment::CHUNK_PAYMENTS;
+    crate::MAX_BATCH_REMITTANCE_BYTES + 64 * legacy::MAX_BATCH_PAYMENTS;
+/// Precedes a [`RowProof`]. Before chunks, it would be an impossible count.
+const ROW_MARKER: [u8; 4] = [0xFF; 4];
 
-/// Proves the payments from one batch to one payee, to anyone who has the genesis file.
+/// Proves payments from one batch to one payee, to anyone who has the genesis file.
+///
+/// In format 3 it covers the payments in `remittances`, which may be any subtree of the payee's row,
+/// or else the whole row. In older formats it covers all of the payee's payments.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     /// The batch's header and certificate.
@@ -23,11 +33,19 @@ pub struct Receipt {
     pub signature: Signature,
     /// The payee.
     pub payee: AccountId,
-    /// The chunks of the batch that contain payments to `payee`, in order.
-    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_CHUNK_COUNT>")]
-    pub chunks: Vec<PaymentChunk>,
-    /// The remittances of those payments, unless the payer withheld them.
+    /// What the endorsers saw of the payments.
+    pub payments: PaymentProof,
+    /// The ids and texts of the payments, unless the payer withheld them.
     pub remittances: Option<RemittanceProof>,
+}
+
+/// One payee's part of a [`PaymentList`], with its path to the header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PaymentProof {
+    /// Of a header in format 3.
+    Row(RowProof),
+    /// Of a header in format 1 or 2: the chunks that contain payments to the payee, in order.
+    Legacy(Vec<PaymentChunk>),
 }
 
 /// One payment of a [`Receipt`].
@@ -49,28 +67,70 @@ pub enum ReceiptError {
     Certificate(#[from] CertificateError),
     #[error("receipt has no payment to its payee")]
     Empty,
-    #[error("payments do not match the header's payments_root")]
+    #[error("payments do not match the header")]
     InvalidPayments,
-    #[error("remittances do not match the header's remittance_root")]
+    #[error("remittances do not match the header, or do not add up to their row")]
     InvalidRemittances,
 }
 
-pub(crate) fn get_first_chunk_index(chunks: &[PaymentChunk]) -> u16 {
-    chunks.first().map_or(0, |chunk| chunk.proof.leaf_index)
+impl PaymentProof {
+    /// Returns the proof for `payee`, if `payments` pay it. `totals` has each row's total after the batch.
+    pub fn new(
+        payments: &PaymentList,
+        totals: impl IntoIterator<Item = u64>,
+        payee: AccountId,
+    ) -> Option<Self> {
+        payments.iter_payee(payee).next()?;
+        if let Some(payments) = payments.as_legacy() {
+            return Some(Self::Legacy(payments.select_chunks(payee)));
+        }
+        let leaves = Vec::from_iter(payments.iter_leaves(totals));
+        let row_index = leaves.iter().position(|leaf| leaf.row.payee == payee)?;
+        let tree = MerkleTree::new(leaves.iter().map(RowLeaf::compute_digest).collect());
+        Some(Self::Row(RowProof { leaf: leaves[row_index], path: tree.create_proof(row_index) }))
+    }
+
+    /// Returns the proof for `payee`, if `batch` pays it and has [its totals](Batch::get_totals).
+    pub fn from_batch(batch: &Batch, payee: AccountId) -> Option<Self> {
+        let totals = batch.get_totals().map(|totals| batch.payments().select_totals(totals));
+        Self::new(batch.payments(), totals.into_iter().flatten(), payee)
+    }
+}
+
+impl BorshSerialize for PaymentProof {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Row(row) => (ROW_MARKER, row).serialize(writer),
+            Self::Legacy(chunks) => chunks.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for PaymentProof {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match BorshDeserialize::deserialize_reader(reader)? {
+            ROW_MARKER => RowProof::deserialize_reader(reader).map(Self::Row),
+            prefix => decode_bounded_list::<_, MAX_CHUNK_COUNT>(&mut prefix.chain(reader))
+                .map(Self::Legacy),
+        }
+    }
 }
 
 impl Receipt {
-    /// Returns the receipt, without remittances, for `payee`'s part of the batch that `head`
-    /// certifies.
-    pub fn new(head: Head, payments: &PaymentList, payee: AccountId) -> Self {
-        let Head { certified, signature } = head;
-        Self {
-            certified,
-            signature,
-            payee,
-            chunks: payments.select_chunks(payee),
-            remittances: None,
-        }
+    /// Returns the receipt, without remittances, for `payee`'s part of the `batch` that `head`
+    /// certifies. It is `None` if [`PaymentProof::from_batch`] is.
+    pub fn new(head: Head, batch: &Batch, payee: AccountId) -> Option<Self> {
+        Some(Self::from_proofs(head, payee, PaymentProof::from_batch(batch, payee)?, None))
+    }
+
+    /// Assembles a receipt, which is not verified.
+    pub fn from_proofs(
+        head: Head,
+        payee: AccountId,
+        payments: PaymentProof,
+        remittances: Option<RemittanceProof>,
+    ) -> Self {
+        Self { certified: head.certified, signature: head.signature, payee, payments, remittances }
     }
 
     /// Returns the certified header with the payer's signature.
@@ -83,37 +143,138 @@ impl Receipt {
         self.certified.header.payer
     }
 
-    fn iter_payments(&self) -> impl Iterator<Item = Payment> + '_ {
-        let payments = self.chunks.iter().flat_map(|chunk| chunk.payments.iter());
-        payments.filter(|payment| payment.payee == self.payee)
+    pub(crate) fn get_row(&self) -> Option<&RowProof> {
+        match &self.payments {
+            PaymentProof::Row(row) => Some(row),
+            PaymentProof::Legacy(_) => None,
+        }
     }
 
-    /// Iterates over the payments to the payee, in sequence order.
+    pub(crate) fn get_details(&self) -> Option<&DetailsProof> {
+        match &self.remittances {
+            Some(RemittanceProof::Row(details)) => Some(details),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_chunks(&self) -> &[PaymentChunk] {
+        match &self.payments {
+            PaymentProof::Row(_) => &[],
+            PaymentProof::Legacy(chunks) => chunks,
+        }
+    }
+
+    /// Returns the sequence numbers that the receipt covers. In format 1 or 2 they are those of the
+    /// whole batch, and include other payees'.
+    pub fn get_sequences(&self) -> Range<u64> {
+        let header = &self.certified.header;
+        let Some(RowProof { leaf, .. }) = self.get_row() else {
+            return header.first_sequence..header.next_sequence();
+        };
+        let row_start = header.first_sequence.saturating_add(leaf.first_offset.into());
+        let indexes = (self.get_details())
+            .map_or(0..leaf.row.payment_count.into(), DetailsProof::get_indexes);
+        row_start.saturating_add(indexes.start)..row_start.saturating_add(indexes.end)
+    }
+
+    /// Returns the payer's total to the payee before these payments, unless the format is 1 or 2.
+    pub fn get_total_before(&self) -> Option<u64> {
+        let RowLeaf { row, total, .. } = self.get_row()?.leaf;
+        let details = self.get_details();
+        let earlier_sum = details.map_or(0, |it| it.sum_earlier_payments(row.payment_count));
+        Some(total.saturating_sub(row.amount).saturating_add(earlier_sum))
+    }
+
+    /// Returns whether the receipt proves only the sum of several payments, and so has no transfer.
+    pub fn has_only_sum(&self) -> bool {
+        self.remittances.is_none() && self.get_row().is_some_and(|it| it.leaf.row.payment_count > 1)
+    }
+
+    /// Returns whether the payee's row has payments that the receipt does not cover.
+    pub fn is_partial(&self) -> bool {
+        let parts = self.get_row().zip(self.get_details());
+        parts.is_some_and(|(proof, it)| it.payments.len() < proof.leaf.row.payment_count as usize)
+    }
+
+    /// Iterates over the payments whose amounts the receipt proves, in sequence order.
     pub fn iter_transfers(&self) -> impl Iterator<Item = Transfer<'_>> {
-        self.iter_payments().enumerate().map(|(index, payment)| Transfer {
-            sequence: self.certified.header.first_sequence.saturating_add(payment.offset.into()),
-            amount: payment.amount,
-            remittance: self
-                .remittances
-                .as_ref()
-                .and_then(|proof| proof.group.remittances.get(index)),
+        let first_sequence = self.get_sequences().start;
+        let details = self.get_details().map_or(&[][..], |details| &details.payments);
+        let only_payment = self.get_row().filter(|_| details.is_empty() && !self.has_only_sum());
+        let row_payments = (details.iter().map(|detail| (detail.amount, Some(&detail.remittance))))
+            .chain(only_payment.map(|proof| (proof.leaf.row.amount, None)));
+        let group = match &self.remittances {
+            Some(RemittanceProof::Legacy(proof)) => proof.group.remittances.as_slice(),
+            _ => &[],
+        };
+        let legacy_payments = (self.get_chunks().iter().flat_map(|chunk| chunk.payments.iter()))
+            .filter(|payment| payment.payee == self.payee)
+            .enumerate()
+            .map(|(index, payment)| (payment.offset.into(), (payment.amount, group.get(index))));
+        let payments = row_payments.enumerate().chain(legacy_payments);
+        payments.map(move |(offset, (amount, remittance))| Transfer {
+            sequence: first_sequence.saturating_add(offset as u64),
+            amount,
+            remittance,
         })
     }
 
-    /// Returns the sum of the payments to the payee.
+    /// Returns the sum of the payments that the receipt covers.
     pub fn compute_amount(&self) -> u128 {
-        self.iter_payments().map(|payment| u128::from(payment.amount)).sum()
+        match self.get_row().filter(|_| self.remittances.is_none()) {
+            Some(proof) => proof.leaf.row.amount.into(),
+            None => self.iter_transfers().map(|transfer| u128::from(transfer.amount)).sum(),
+        }
     }
 
-    /// Returns whether `remittances` are the ones that the header commits to for these payments.
-    pub fn matches_remittances(&self, remittances: &RemittanceProof) -> bool {
-        let HeaderBody::Payments { remittance_root, layout, .. } = &self.certified.header.body
+    fn with_details(&self, details: DetailsProof) -> Self {
+        let remittances = Some(RemittanceProof::Row(details));
+        Self::from_proofs(self.to_head(), self.payee, self.payments.clone(), remittances)
+    }
+
+    /// Splits a verified receipt into receipts of at most [`BLOCK_PAYMENTS`], unless its format is 1 or 2.
+    pub fn split_into_blocks(self) -> Vec<Self> {
+        let Some(details) = self.get_details().filter(|it| it.payments.len() > BLOCK_PAYMENTS)
         else {
-            return false;
+            return vec![self];
         };
-        let (chunk_index, count) =
-            (get_first_chunk_index(&self.chunks), self.iter_payments().count());
-        remittances.verify(*layout, self.payee, chunk_index, count, remittance_root)
+        let blocks = details.split(BLOCK_PAYMENTS, |_| true);
+        blocks.into_iter().map(|block| self.with_details(block)).collect()
+    }
+
+    /// Returns a receipt for each payment of a verified receipt whose sequence number satisfies
+    /// `is_selected`. It reveals no other payment's id or text, unless its format is 1 or 2: such a
+    /// receipt cannot be split, and is returned whole.
+    pub fn select_payments(&self, is_selected: impl Fn(u64) -> bool) -> Vec<Self> {
+        let Some(details) = self.get_details() else {
+            let has_match = self.iter_transfers().any(|transfer| is_selected(transfer.sequence));
+            return Vec::from_iter(has_match.then(|| self.clone()));
+        };
+        let row_start = self.get_sequences().start - u64::from(details.first_index);
+        let payments = details.split(1, |index| is_selected(row_start + u64::from(index)));
+        payments.into_iter().map(|payment| self.with_details(payment)).collect()
+    }
+
+    /// Returns whether `remittances` are the ones that the header commits to for all payments to the payee.
+    pub fn matches_remittances(&self, remittances: &RemittanceProof) -> bool {
+        let has_whole_row =
+            |proof: &RowProof| proof.leaf.row.payment_count as usize == remittances.payment_count();
+        self.get_row().is_none_or(has_whole_row) && self.verify_remittances(remittances)
+    }
+
+    fn verify_remittances(&self, remittances: &RemittanceProof) -> bool {
+        let header = &self.certified.header;
+        match (&self.payments, remittances, &header.body) {
+            (PaymentProof::Row(row), RemittanceProof::Row(details), _) => {
+                details.verify(&row.leaf.row, row.path.leaf_index, header)
+            }
+            (
+                PaymentProof::Legacy(chunks),
+                RemittanceProof::Legacy(group),
+                HeaderBody::Payments { remittance_root, layout, .. },
+            ) => group.verify(*layout, self.payee, chunks, remittance_root),
+            _ => false,
+        }
     }
 
     /// Checks that every transfer is in a certified batch, with the remittance shown.
@@ -133,23 +294,25 @@ impl Receipt {
     }
 
     fn check_contents(&self) -> Result<(), ReceiptError> {
-        let HeaderBody::Payments { payments_root, .. } = &self.certified.header.body else {
-            return Err(ReceiptError::Empty);
-        };
         // Adjacent chunks can neither repeat a payment nor omit one from the middle. The
         // remittances fix the first chunk and the count, so no subset pairs them with other payments.
         let is_adjacent = |left: &PaymentChunk, right: &PaymentChunk| {
             left.proof.leaf_index.checked_add(1) == Some(right.proof.leaf_index)
         };
-        if !self.chunks.is_sorted_by(is_adjacent)
-            || !self.chunks.iter().all(|chunk| chunk.verify(payments_root))
-        {
-            return Err(ReceiptError::InvalidPayments);
-        }
-        if self.iter_payments().next().is_none() {
-            return Err(ReceiptError::Empty);
-        }
-        if self.remittances.as_ref().is_some_and(|proof| !self.matches_remittances(proof)) {
+        let (is_included, has_payee) = match (&self.payments, &self.certified.header.body) {
+            (PaymentProof::Row(RowProof { leaf, path }), HeaderBody::Rows { rows_root, .. }) => {
+                (path.verify(leaf.compute_digest(), rows_root), leaf.row.payee == self.payee)
+            }
+            (PaymentProof::Legacy(chunks), HeaderBody::Payments { payments_root, .. }) => (
+                chunks.is_sorted_by(is_adjacent)
+                    && chunks.iter().all(|it| it.verify(payments_root)),
+                self.iter_transfers().next().is_some(),
+            ),
+            _ => return Err(ReceiptError::Empty),
+        };
+        is_included.then_some(()).ok_or(ReceiptError::InvalidPayments)?;
+        has_payee.then_some(()).ok_or(ReceiptError::Empty)?;
+        if self.remittances.as_ref().is_some_and(|proof| !self.verify_remittances(proof)) {
             return Err(ReceiptError::InvalidRemittances);
         }
         Ok(())

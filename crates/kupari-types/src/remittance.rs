@@ -1,11 +1,14 @@
 //! The part of a payment that only its payee receives.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::payment::CHUNK_PAYMENTS;
-use crate::{AccountId, Digest, Domain, MerkleProof, MerkleTree};
+use crate::details::{Salt, derive_payee_secret};
+use crate::encoding::decode;
+use crate::legacy::{GroupProof, RemittanceLayout, build_groups};
+use crate::{AccountId, Detail, DetailsProof, Digest, FailedIds};
 
 /// The longest payment id.
 pub const MAX_ID_BYTES: usize = 200;
@@ -28,40 +31,19 @@ pub struct Remittance {
     details: Option<Box<[String; 4]>>,
 }
 
-/// The remittances of one batch for one payee: one leaf of the batch's remittance tree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RemittanceGroup {
-    /// Keeps other members, who see this leaf's hash in their proofs, from testing guesses.
-    pub salt: [u8; 16],
-    /// One entry for each payment to the payee, in sequence order.
-    pub remittances: Vec<Remittance>,
-}
-
-/// A [`RemittanceGroup`] with its path to the header's `remittance_root`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RemittanceProof {
-    /// The leaf.
-    pub group: RemittanceGroup,
-    /// The path.
-    pub proof: MerkleProof,
-}
-
-/// The arrangement of a batch's remittance tree, which its header names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RemittanceLayout {
-    /// One leaf per payee, in payee order, as earlier releases built it. A path does not show that
-    /// the payee has no second leaf, so members endorse no new batch with this layout.
-    Sorted,
-    /// A payee's leaf is at its id modulo the leaf count, which the root commits to. The leaf names
-    /// the first chunk of its payments. So each payment has at most one provable remittance.
-    Indexed,
+/// The ids and texts of one batch's payments to one payee, with their path to the header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RemittanceProof {
+    /// Of a header in format 3.
+    Row(DetailsProof),
+    /// Of a header in format 1 or 2.
+    Legacy(GroupProof),
 }
 
 /// All remittances of one batch, grouped by payee.
 pub struct RemittanceSet {
-    groups: Vec<(AccountId, RemittanceGroup)>,
-    layout: RemittanceLayout,
-    tree: MerkleTree,
+    root: Digest,
+    proofs: Vec<(AccountId, RemittanceProof)>,
 }
 
 impl Remittance {
@@ -103,108 +85,78 @@ impl Remittance {
     }
 }
 
-impl RemittanceLayout {
-    /// Returns the leaf of `group`, whose payments to `payee` start in the chunk `first_chunk_index`.
-    pub fn hash_group(
-        self,
-        payee: AccountId,
-        first_chunk_index: u16,
-        group: &RemittanceGroup,
-    ) -> Digest {
-        match self {
-            Self::Sorted => Digest::compute(Domain::RemittanceGroup, &(payee, group)),
-            Self::Indexed => {
-                Digest::compute(Domain::RemittanceGroup, &(payee, first_chunk_index, group))
-            }
-        }
-    }
-
-    /// Returns the index of the leaf of `payee`, which has `rank` lower payees in its batch.
-    fn get_leaf_index(self, payee: AccountId, rank: usize, leaf_count: usize) -> usize {
-        match self {
-            Self::Sorted => rank,
-            Self::Indexed => payee.index() % leaf_count,
-        }
-    }
-
-    /// Returns the least leaf count at which the distinct `payees` have distinct leaves.
-    fn find_leaf_count(self, payees: &[AccountId]) -> usize {
-        let has_distinct_leaves = |&leaf_count: &usize| {
-            let mut is_used = vec![false; leaf_count];
-            payees.iter().enumerate().all(|(rank, &payee)| {
-                !std::mem::replace(&mut is_used[self.get_leaf_index(payee, rank, leaf_count)], true)
-            })
-        };
-        (payees.len()..).find(has_distinct_leaves).expect("a count above every id has no collision")
-    }
-}
-
 impl RemittanceSet {
-    /// Groups `remittances`, given in sequence order. `salt_seed` must be secret and random.
+    /// Groups `payments`, each of which has a payee and an amount. Those of one payee are in sequence
+    /// order. `salt_seed` must be secret and random.
     pub fn new<'a>(
-        salt_seed: &[u8; 16],
-        remittances: impl IntoIterator<Item = (AccountId, &'a Remittance)>,
+        salt_seed: &Salt,
+        payments: impl IntoIterator<Item = (AccountId, u64, &'a Remittance)>,
     ) -> Self {
-        Self::with_layout(RemittanceLayout::Indexed, salt_seed, remittances)
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for (payee, amount, remittance) in payments {
+            rows.entry(payee).or_default().push(Detail { amount, remittance: remittance.clone() });
+        }
+        let payees = Vec::from_iter(rows.keys().copied());
+        let rows =
+            rows.into_iter().map(|(payee, row)| (derive_payee_secret(salt_seed, payee), row));
+        let salt = derive_payee_secret(salt_seed, AccountId::ISSUER);
+        let failed_ids = FailedIds { salt, entries: Vec::new() };
+        let (tree, proofs) = DetailsProof::create_all(rows.collect(), &failed_ids);
+        let proofs = payees.into_iter().zip(proofs.into_iter().map(RemittanceProof::Row));
+        Self { root: tree.root(), proofs: proofs.collect() }
     }
 
-    /// Like [`RemittanceSet::new`], for a batch whose header names `layout`.
-    pub fn with_layout<'a>(
+    /// Groups the `remittances` of a batch in format 1 or 2, whose header names `layout`.
+    pub fn from_legacy_layout<'a>(
         layout: RemittanceLayout,
-        salt_seed: &[u8; 16],
+        salt_seed: &Salt,
         remittances: impl IntoIterator<Item = (AccountId, &'a Remittance)>,
     ) -> Self {
-        let mut groups = BTreeMap::new();
-        for (payee, remittance) in remittances {
-            let group = groups.entry(payee).or_insert_with(|| {
-                let digest = Digest::compute(Domain::RemittanceSalt, &(salt_seed, payee));
-                let salt = std::array::from_fn(|index| digest.0[index]);
-                RemittanceGroup { salt, remittances: Vec::new() }
-            });
-            group.remittances.push(remittance.clone());
-        }
-        let leaf_count = layout.find_leaf_count(&Vec::from_iter(groups.keys().copied()));
-        let (mut leaves, mut payment_count) = (vec![Digest::default(); leaf_count], 0);
-        for (rank, (&payee, group)) in groups.iter().enumerate() {
-            leaves[layout.get_leaf_index(payee, rank, leaf_count)] =
-                layout.hash_group(payee, (payment_count / CHUNK_PAYMENTS) as u16, group);
-            payment_count += group.remittances.len();
-        }
-        Self { groups: groups.into_iter().collect(), layout, tree: MerkleTree::new(leaves) }
+        let (root, groups) = build_groups(layout, salt_seed, remittances);
+        let proofs = groups.into_iter().map(|(payee, it)| (payee, RemittanceProof::Legacy(it)));
+        Self { root, proofs: proofs.collect() }
     }
 
     /// Returns the root that the header commits to.
     pub fn root(&self) -> Digest {
-        self.tree.root()
+        self.root
     }
 
-    /// Returns each payee's proof.
+    /// Returns each payee's proof, in payee order.
     pub fn into_proofs(self) -> impl Iterator<Item = (AccountId, RemittanceProof)> {
-        self.groups.into_iter().enumerate().map(move |(rank, (payee, group))| {
-            let index = self.layout.get_leaf_index(payee, rank, self.tree.leaf_count());
-            (payee, RemittanceProof { group, proof: self.tree.create_proof(index) })
-        })
+        self.proofs.into_iter()
     }
 }
 
 impl RemittanceProof {
-    /// Returns whether this is `payee`'s group under `root`, with `payment_count` valid entries for the
-    /// payments from the chunk `first_chunk_index` on.
-    pub(crate) fn verify(
-        &self,
-        layout: RemittanceLayout,
-        payee: AccountId,
-        first_chunk_index: u16,
-        payment_count: usize,
-        root: &Digest,
-    ) -> bool {
-        let (leaf_index, leaf_count) = (self.proof.leaf_index.into(), self.proof.leaf_count.into());
-        let remittances = || self.group.remittances.iter();
-        remittances().len() == payment_count
-            && remittances().all(Remittance::is_valid)
-            && remittances().map(Remittance::count_bytes).sum::<usize>()
-                <= MAX_BATCH_REMITTANCE_BYTES
-            && self.proof.verify(layout.hash_group(payee, first_chunk_index, &self.group), root)
-            && layout.get_leaf_index(payee, leaf_index, leaf_count) == leaf_index
+    /// Returns the number of payments.
+    pub fn payment_count(&self) -> usize {
+        match self {
+            Self::Row(details) => details.payments.len(),
+            Self::Legacy(proof) => proof.group.remittances.len(),
+        }
+    }
+}
+
+/// Precedes a [`DetailsProof`]. In a [`GroupProof`], these bytes would be a salt of zeros and a
+/// list that no message can hold.
+const ROW_MARKER: ([u8; 16], u32) = ([0; 16], u32::MAX);
+
+impl BorshSerialize for RemittanceProof {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Row(details) => (ROW_MARKER, details).serialize(writer),
+            Self::Legacy(proof) => proof.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for RemittanceProof {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 20]>::deserialize_reader(reader)?;
+        match decode(&prefix)? {
+            ROW_MARKER => DetailsProof::deserialize_reader(reader).map(Self::Row),
+            _ => GroupProof::deserialize_reader(&mut prefix.chain(reader)).map(Self::Legacy),
+        }
     }
 }

@@ -1,87 +1,156 @@
 //! A payer's cumulative totals.
 
-use std::io;
+mod trie;
+
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use self::trie::{Pair, TotalsTrie};
 use crate::encoding::{create_decode_error, read_varint, write_varint};
 use crate::{AccountId, Digest, Domain, MAX_MEMBER_COUNT, Membership, PaymentList};
 
-/// The sum of all of one payer's payments to each member, followed by the sum of its withdrawals.
+/// Precedes the encoding of sparse totals. In that of dense ones, it would be an impossible length.
+const SPARSE_MARKER: [u8; 4] = [0xFF; 4];
+
+/// The sum of all of one payer's payments to each payee, including the ledger. Clones share their memory.
 ///
-/// The encoding is one LEB128 integer per payee, so an unused pair costs one byte.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Totals(Vec<[u8; 8]>);
+/// The default value is that of the empty chain of an account that is not in the genesis file.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    trie: TotalsTrie,
+    /// Until a chain has a header of format 3, its digest and its encoding cover this many totals,
+    /// zero or not. Only such a chain may continue in an older format.
+    dense_count: Option<u32>,
+}
 
 impl Totals {
-    /// Returns the totals of an empty chain.
+    /// Returns the totals of the empty chain of an account in the genesis file.
     pub fn new(membership: &Membership) -> Self {
-        Self(vec![[0; 8]; membership.registry.account_count() + 1])
+        Self { dense_count: Some(membership.config.ledger_payee().0 + 1), ..Self::default() }
     }
 
     /// Returns the total paid to `payee`, which is 0 for an unknown payee.
     pub fn get(&self, payee: AccountId) -> u64 {
-        self.0.get(payee.index()).map_or(0, |&total| u64::from_le_bytes(total))
+        self.trie.get_total(payee)
     }
 
-    /// Iterates over every payee and its total, the ledger last.
-    pub fn iter(&self) -> impl Iterator<Item = (AccountId, u64)> + '_ {
-        (0..).map(AccountId).zip(self.0.iter().map(|&total| u64::from_le_bytes(total)))
+    /// Iterates over the payees with a nonzero total, in increasing order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (AccountId, u64)> + use<> {
+        let mut pairs = Vec::new();
+        self.visit_pairs(|pair| pairs.push(pair));
+        pairs.sort_unstable();
+        pairs.into_iter()
     }
 
-    /// Adds `amount` to the total of `payee`. Returns `None`, and changes nothing, if the payee is
-    /// unknown or the total would exceed `u64::MAX`.
-    #[must_use]
-    #[inline]
-    pub fn add(&mut self, payee: AccountId, amount: u64) -> Option<()> {
-        let total = self.0.get_mut(payee.index())?;
-        *total = u64::from_le_bytes(*total).checked_add(amount)?.to_le_bytes();
-        Some(())
+    /// Like [`Totals::iter`], but faster and in no particular order.
+    pub(crate) fn visit_pairs(&self, mut visit: impl FnMut(Pair)) {
+        self.trie.visit_pairs(&mut visit);
     }
 
-    /// Returns the totals after `payments`, or `None` if [`Totals::add`] fails for one.
+    /// Returns the number of totals that formats 1 and 2 hash, or `None` in format 3.
+    pub(crate) fn dense_count(&self) -> Option<u32> {
+        self.dense_count
+    }
+
+    /// Returns the same totals as a header of format 3 commits to them.
+    pub fn to_sparse(&self) -> Self {
+        Self { trie: self.trie.clone(), dense_count: None }
+    }
+
+    /// Returns the totals after `payments`, or `None` if one would exceed `u64::MAX`.
     pub fn with_payments(&self, payments: &PaymentList) -> Option<Self> {
-        let mut totals = self.clone();
-        payments.iter().try_for_each(|payment| totals.add(payment.payee, payment.amount))?;
-        Some(totals)
+        let mut changes = Vec::<Pair>::with_capacity(payments.iter().len());
+        for row in payments.iter().filter(|row| row.amount > 0) {
+            let earlier = changes.pop_if(|(payee, _)| *payee == row.payee);
+            let total = earlier.map_or_else(|| self.get(row.payee), |(_, total)| total);
+            changes.push((row.payee, total.checked_add(row.amount)?));
+        }
+        Some(Self { trie: self.trie.with_pairs(changes), dense_count: self.dense_count })
     }
 
     /// Returns whether no total is smaller than in `earlier`.
     pub fn is_at_least(&self, earlier: &Self) -> bool {
-        earlier.iter().all(|(payee, total)| total <= self.get(payee))
+        let mut is_at_least = true;
+        earlier.visit_pairs(|(payee, total)| is_at_least &= total <= self.get(payee));
+        is_at_least
     }
 
     /// Returns the sum over all payees.
     pub fn compute_outflow(&self) -> u128 {
-        self.iter().map(|(_, total)| u128::from(total)).sum()
+        let mut outflow = 0;
+        self.visit_pairs(|(_, total)| outflow += u128::from(total));
+        outflow
     }
 
-    /// Returns the hash that a header commits to. Totals are stored as little-endian bytes so
-    /// that this, the most frequent hash in the system, reads one contiguous slice.
+    /// Returns the hash that a header commits to.
     pub fn compute_digest(&self) -> Digest {
-        Digest::compute(Domain::Totals, self.0.as_flattened())
+        let Some(count) = self.dense_count else { return self.trie.root() };
+        let totals = Vec::from_iter((0..count).map(|id| self.get(AccountId(id)).to_le_bytes()));
+        Digest::compute(Domain::Totals, totals.as_flattened())
     }
 }
 
+impl PartialEq for Totals {
+    fn eq(&self, other: &Self) -> bool {
+        (self.trie.root(), self.dense_count) == (other.trie.root(), other.dense_count)
+    }
+}
+
+impl Eq for Totals {}
+
+/// The encoding is one LEB128 integer per payee. In sparse totals, a 0 is followed by the number of
+/// further zeros, and zeros at the end are omitted.
 impl BorshSerialize for Totals {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(self.0.len() * 4);
-        self.iter().for_each(|(_, total)| write_varint(&mut bytes, total));
-        bytes.serialize(writer)
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        if let Some(count) = self.dense_count {
+            (0..count).for_each(|id| write_varint(&mut bytes, self.get(AccountId(id))));
+            return bytes.serialize(writer);
+        }
+        let mut next_id = 0;
+        for (payee, total) in self.iter() {
+            if let Some(further_count) = u64::from(payee.0).checked_sub(next_id + 1) {
+                bytes.push(0);
+                write_varint(&mut bytes, further_count);
+            }
+            write_varint(&mut bytes, total);
+            next_id = u64::from(payee.0) + 1;
+        }
+        (SPARSE_MARKER, bytes).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Totals {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
-        let mut input = bytes.as_slice();
-        let mut totals = Vec::new();
-        while !input.is_empty() {
-            let total = read_varint(&mut input).filter(|_| totals.len() <= MAX_MEMBER_COUNT);
-            let total = total.ok_or_else(|| create_decode_error("malformed or too many totals"))?;
-            totals.push(total.to_le_bytes());
-        }
-        totals.shrink_to_fit();
-        Ok(Self(totals))
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        let is_sparse = prefix == SPARSE_MARKER;
+        let bytes = match is_sparse {
+            true => Vec::<u8>::deserialize_reader(reader)?,
+            false => Vec::deserialize_reader(&mut prefix.chain(reader))?,
+        };
+        let (pairs, count) = parse_pairs(&bytes, is_sparse)
+            .ok_or_else(|| create_decode_error("malformed or too many totals"))?;
+        let dense_count = (!is_sparse).then_some(count as u32);
+        Ok(Self { trie: TotalsTrie::default().with_pairs(pairs), dense_count })
     }
+}
+
+/// Returns the nonzero totals in `input`, and the id after its last payee.
+fn parse_pairs(mut input: &[u8], is_sparse: bool) -> Option<(Vec<Pair>, u64)> {
+    let (mut pairs, mut id) = (Vec::new(), 0_u64);
+    for _ in 0..=MAX_MEMBER_COUNT {
+        if input.is_empty() {
+            break;
+        }
+        let mut total = read_varint(&mut input)?;
+        if total == 0 && is_sparse {
+            id = read_varint(&mut input)?.checked_add(id + 1)?;
+            total = read_varint(&mut input).filter(|&total| total > 0)?;
+        }
+        let payee = AccountId(id.try_into().ok()?);
+        pairs.extend((total > 0).then_some((payee, total)));
+        id += 1;
+    }
+    input.is_empty().then_some((pairs, id))
 }

@@ -17,7 +17,7 @@ first header of each payer that it locks in this release, and one further if tha
 network none. A payee also rejects the import of a receipt whose texts differ from those in its history.
 
 What remains: a receipt from before the upgrade cannot be made unique. And a seal executes a batch in the old layout that its payer submits to the ledger, because
-the ledger cannot tell it from one that was certified before the upgrade (`review/sealed_batch_has_two_receipts --legacy-genesis`).
+the ledger cannot tell it from one that was certified before the upgrade.
 
 On an upgraded network the ledger must execute such a batch: its certificate may be hidden, and a quorum of reports may include only one honest endorser, who looks like the
 payer's accomplice. A verifier that refused its remittances would take the ids from an honest payer's batch in flight. A new network forbids the layout
@@ -26,7 +26,11 @@ by [its genesis version](../../decisions/confirmed-genesis.md).
 A stricter verifier was tried too. In the old layout an honest leaf's index is the number of lower payees, which a receipt shows if it has the batch's first chunk. Requiring
 that passes the scenario. But after 32 payments to a lower payee, a unit test again verified two leaves. Refusing every receipt without the first chunk also refused
 the only leaf of an honest batch. No verifier can do better, because it sees the other leaves and chunks only as hashes: each of the two receipts could be from an honest
-batch, whose receipts must stay valid. The change was not kept.
+batch, whose receipts must stay valid. The check was first dropped for that reason. It was added with format 3, because it does protect the receipts of
+batches with up to 32 payments. The rest is [outside the model](../../decisions/fault-model.md), with that unit test as an expected failure.
+
+A header of [format 3](../../decisions/header-format-3.md) has one provable payment per sequence number, and no older header is valid above it. So an honest upgrade, or any seal,
+ends the fault for a payer's later batches.
 
 ## Cost
 
@@ -34,5 +38,5 @@ Earlier releases cannot verify new receipts. The tree of a batch with several pa
 
 ## Tests
 
-`indexed_layout_admits_one_leaf_and_one_range_of_chunks`, and the scenarios `review/two_receipts_for_one_payment`, also with `--sorted`, and
+`indexed_layout_admits_one_leaf_and_one_range_of_chunks`, `sorted_layout_admits_one_leaf_beyond_the_first_chunk`, and the scenarios `review/sealed_batch_has_two_receipts`, `review/two_receipts_for_one_payment`, also with `--sorted`, and
 `known/receipts_across_upgrade`.

@@ -1,10 +1,12 @@
-# fixed:
-# open: --sequences
+# fixed: --legacy
+# fixed: --sequences
+# open: --sequences --legacy
 """A client credits a dishonest payer's certified total, although a range's sequence numbers omit one of its payments.
 
 The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
 answers its queries with the second receipt alone. With --control, it answers with the first.
 With --sequences, each `payment.missing_range` must also contain the payments whose sum it reports.
+With --legacy, the batches have format 2.
 """
 
 import sys
@@ -26,7 +28,7 @@ AMOUNTS = [1, 20, 300]
 def reproduce_fault():
     with DishonestCluster(7, ["--replicas", "1", "--block-interval", "1s"]) as cluster:
         payee, *endorsers = cluster.nodes
-        positions = [cluster.append_batch(0)]
+        positions = [cluster.append_batch(0, is_legacy="--legacy" in sys.argv)]
         payee.kill()
         cluster.honest_members.remove(0)
         for amount in AMOUNTS:

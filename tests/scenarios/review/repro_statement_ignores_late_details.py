@@ -1,6 +1,6 @@
 """Late details are added to the statement, so every payment that a search assigns to a statement is an entry of it.
 
-The dishonest member pays member-0 64 times in one batch, and answers its query with a receipt that has only the first chunk of 32 payments
+The dishonest member pays member-0 64 times in one batch of format 2, and answers its query with a receipt that has only the first chunk of 32 payments
 and no remittances. After the feed has reported the whole amount, member-0 imports the complete receipt and exports the statement.
 With --control, the answer has both chunks.
 """
@@ -22,7 +22,9 @@ def reproduce_fault():
         payee, total = cluster.members[0][0], PAYMENT_COUNT * AMOUNT
         remittances = [{"id": f"INV-{index}"} for index in range(PAYMENT_COUNT)]
         batch = cluster.append_batch(
-            cluster.append_batch(0), payments=[[0, AMOUNT]] * PAYMENT_COUNT, remittance_groups=[remittances]
+            cluster.append_batch(0, is_legacy=True),
+            payments=[[0, AMOUNT]] * PAYMENT_COUNT,
+            remittance_groups=[remittances],
         )
         cluster.send_command(
             "start_answering_queries", batch=batch, chunk_count=2 if IS_CONTROL else 1, interval_ms=3_600_000

@@ -48,7 +48,10 @@ def list_payments(node):
 def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "1s"], has_legacy_genesis="--sorted" in sys.argv) as cluster:
         payee, groups = cluster.members[0][0], [[remittance] for remittance in REMITTANCES[: 1 if IS_CONTROL else 2]]
-        skip, fields = cluster.append_batch(0), {"payments": [[0, 125_050]], "remittance_groups": groups}
+        skip, fields = (
+            cluster.append_batch(0, is_legacy=True),
+            {"payments": [[0, 125_050]], "remittance_groups": groups},
+        )
         if "--sorted" in sys.argv:
             position = cluster.send_command("sign_batch", batch=skip, has_sorted_layout=True, **fields)
             if cluster.send_command("count_endorsements", batch=position, recipients=cluster.honest_members) > 0:

@@ -16,7 +16,7 @@ def reproduce_fault():
         MEMBER_COUNT, BYZANTINE_COUNT, ["--block-interval", "1s", "--replicas", "1", "--deposit", str(DEPOSIT)]
     ) as cluster:
         closer = cluster.members[0][0]
-        heads = {member: cluster.open_chain(member) for member in cluster.byzantine_members}
+        heads = {member: cluster.open_chain(member, is_legacy=True) for member in cluster.byzantine_members}
         cluster.send_command("set_endorsing", value=False)
         for member, head in {} if IS_CONTROL else heads.items():
             # Member 1 locks a conflicting skip, so that the honest members cannot certify the batches themselves.

@@ -28,7 +28,7 @@ def reproduce_fault():
         len(data) / UPLINK_BYTES_PER_SECOND
     )
     with cluster:
-        heads = {member: cluster.open_chain(member) for member in cluster.byzantine_members}
+        heads = {member: cluster.open_chain(member, is_legacy=True) for member in cluster.byzantine_members}
         cluster.send_command("set_endorsing", value=False)
         skip, head = cluster.certify_batch(ACCOMPLICE, heads[ACCOMPLICE], [], [1, 2, 3]), heads[ACCOMPLICE]
         for _ in range(2):

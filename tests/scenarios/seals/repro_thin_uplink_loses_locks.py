@@ -16,7 +16,7 @@ def reproduce_fault():
     survivor = cluster.members[0][0]
     create_ledger_proxy(cluster, [survivor]).request_filter = lambda data: time.sleep(len(data) / BYTES_PER_SECOND)
     with cluster:
-        head = cluster.open_chain(PAYER)
+        head = cluster.open_chain(PAYER, is_legacy=True)
         cluster.send_command("set_endorsing", value=False)
         # Member 2 locks a conflicting skip, so that the honest members cannot certify the payment themselves.
         cluster.certify_batch(PAYER, head, [], [2])

@@ -73,15 +73,15 @@ class ByzantineCluster(Cluster):
     def send_command(self, name, **parameters):
         return execute_command(self.coalition, name, **parameters)
 
-    def certify_batch(self, payer, parent, payments, endorsers):
+    def certify_batch(self, payer, parent, payments, endorsers, is_legacy=False):
         """Returns the handle of a new batch above `parent`, whose certificate no honest member has. No `payments` means a skip."""
-        batch = self.send_command("sign_batch", payer=payer, batch=parent, payments=payments)
+        batch = self.send_command("sign_batch", payer=payer, batch=parent, payments=payments, is_legacy=is_legacy)
         self.send_command("certify_batch", batch=batch, recipients=endorsers)
         return batch
 
-    def open_chain(self, payer):
-        """Certifies and publishes the first skip of `payer`, and returns its handle."""
-        skip = self.certify_batch(payer, None, [], self.honest_members)
+    def open_chain(self, payer, is_legacy=False):
+        """Certifies and publishes the first skip of `payer`, and returns its handle. The largest batches need `is_legacy`."""
+        skip = self.certify_batch(payer, None, [], self.honest_members, is_legacy)
         self.send_command("send_certificate", batch=skip, recipients=self.honest_members)
         return skip
 

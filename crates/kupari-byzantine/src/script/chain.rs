@@ -6,9 +6,10 @@ use anyhow::{Context, Result};
 use kupari_node::Setup;
 use kupari_protocol::message::Bundle;
 use kupari_types::crypto::Endorsement;
+use kupari_types::legacy::{GroupProof, RemittanceGroup, RemittanceLayout, SortedPayments};
 use kupari_types::{
-    AccountId, Batch, Certificate, Cut, Digest, Head, HeaderBody, MerkleTree, PaymentList, Receipt,
-    Remittance, RemittanceGroup, RemittanceLayout, RemittanceProof, RemittanceSet,
+    AccountId, Batch, Certificate, Cut, Detail, DetailsProof, Digest, FailedIds, Head, HeaderBody,
+    MerkleTree, PaymentList, Receipt, Remittance, RemittanceProof, RemittanceSet,
 };
 use serde_json::Value;
 
@@ -28,16 +29,26 @@ impl SignedBatch {
     /// Signs the batch that `command` describes, as the member of `setup`.
     pub fn new(setup: &Setup, parent_cut: Cut, command: &Command) -> Result<Self> {
         let rows = command.payments.iter().map(|&(payee, amount)| (AccountId(payee), amount));
-        let payments = PaymentList::new(rows);
         let layout = match command.has_sorted_layout {
             true => RemittanceLayout::Sorted,
             false => RemittanceLayout::Indexed,
         };
-        let (root, remittances) = create_remittances(command, layout)?;
-        let mut header = if command.payments.is_empty() {
-            parent_cut.create_skip_header(setup.member, command.sequence_count, rand::random())
+        let has_legacy_parent =
+            parent_cut.get_head(setup.member).is_some_and(|it| it.header().is_legacy());
+        let is_legacy = command.is_legacy
+            || command.is_version_1
+            || has_legacy_parent && !command.payments.is_empty();
+        let tip = parent_cut.get_tip(setup.member);
+        let (tip, payments, (root, remittances)) = if is_legacy {
+            let payments = SortedPayments::new(rows).into();
+            (tip.with_legacy_child(), payments, create_legacy_remittances(command, layout)?)
         } else {
-            let header = parent_cut.create_payment_header(setup.member, &payments, root);
+            (tip, PaymentList::new(rows), create_details(command))
+        };
+        let mut header = if command.payments.is_empty() {
+            tip.create_skip_header(command.sequence_count, rand::random())
+        } else {
+            let header = tip.create_payment_header(&payments, root);
             header.context("payments has an unknown payee, or overflows a total")?
         };
         if let HeaderBody::Payments { layout: named_layout, .. } = &mut header.body
@@ -86,7 +97,7 @@ impl SignedBatch {
     pub fn create_receipt(&self, payee: Option<AccountId>) -> Result<Receipt> {
         let first_payee = self.remittances.first().context("the batch has no payment")?.0;
         let head = self.get_head().clone();
-        Ok(Receipt::new(head, self.batch.payments(), payee.unwrap_or(first_payee)))
+        Receipt::new(head, &self.batch, payee.unwrap_or(first_payee)).context("payee is not paid")
     }
 }
 
@@ -96,16 +107,41 @@ fn parse_remittance(value: &Value) -> Remittance {
     Remittance::from_texts(get_text("id"), texts)
 }
 
-/// Returns the root of the remittance tree, and the proofs of its leaves.
-fn create_remittances(
+fn create_random_remittances(command: &Command) -> Vec<Remittance> {
+    let ids = command.payments.iter().map(|_| format!("{:032x}", rand::random::<u128>()));
+    ids.map(|id| Remittance::new(id, String::new())).collect()
+}
+
+/// Returns the `details_root`, and the proofs of its leaves.
+fn create_details(command: &Command) -> (Digest, Vec<(AccountId, RemittanceProof)>) {
+    let payments = || command.payments.iter().map(|&(payee, amount)| (AccountId(payee), amount));
+    let Some((payee, _)) = payments().next().filter(|_| !command.remittance_groups.is_empty())
+    else {
+        let texts = create_random_remittances(command);
+        let details = payments().zip(&texts).map(|((payee, amount), it)| (payee, amount, it));
+        let set = RemittanceSet::new(&rand::random(), details);
+        return (set.root(), set.into_proofs().collect());
+    };
+    let rows = command.remittance_groups.iter().map(|texts| {
+        let amounts = payments().filter(|payment| payment.0 == payee).map(|payment| payment.1);
+        let create_detail =
+            |(amount, texts)| Detail { amount, remittance: parse_remittance(texts) };
+        (rand::random(), amounts.zip(texts).map(create_detail).collect())
+    });
+    let failed_ids = FailedIds { salt: rand::random(), entries: Vec::new() };
+    let (tree, proofs) = DetailsProof::create_all(rows.collect(), &failed_ids);
+    (tree.root(), proofs.into_iter().map(|proof| (payee, RemittanceProof::Row(proof))).collect())
+}
+
+/// Returns the `remittance_root` of a header in format 1 or 2, and the proofs of its leaves.
+fn create_legacy_remittances(
     command: &Command,
     layout: RemittanceLayout,
 ) -> Result<(Digest, Vec<(AccountId, RemittanceProof)>)> {
     let mut payees = command.payments.iter().map(|&(payee, _)| AccountId(payee));
     if command.remittance_groups.is_empty() {
-        let ids = payees.clone().map(|_| format!("{:032x}", rand::random::<u128>()));
-        let texts = Vec::from_iter(ids.map(|id| Remittance::new(id, String::new())));
-        let set = RemittanceSet::new(&rand::random(), payees.zip(&texts));
+        let texts = create_random_remittances(command);
+        let set = RemittanceSet::from_legacy_layout(layout, &rand::random(), payees.zip(&texts));
         return Ok((set.root(), set.into_proofs().collect()));
     }
     let payee = payees.next().context("remittance_groups needs a payment")?;
@@ -115,7 +151,8 @@ fn create_remittances(
     }));
     let hash_group = |group| layout.hash_group(payee, 0, group);
     let tree = MerkleTree::new(groups.iter().map(hash_group).collect());
-    let create_proof =
-        |(index, group)| (payee, RemittanceProof { group, proof: tree.create_proof(index) });
+    let create_proof = |(index, group)| {
+        (payee, RemittanceProof::Legacy(GroupProof { group, proof: tree.create_proof(index) }))
+    };
     Ok((tree.root(), groups.into_iter().enumerate().map(create_proof).collect()))
 }

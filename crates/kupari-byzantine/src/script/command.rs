@@ -60,6 +60,8 @@ pub struct Command {
     /// Each list of texts becomes a leaf for the first payee. Without any, the ids are random.
     pub remittance_groups: Vec<Vec<Value>>,
     pub group_index: usize,
+    /// Signs in format 2. Payments above a header of format 1 or 2 always have its format.
+    pub is_legacy: bool,
     pub has_sorted_layout: bool,
     pub is_version_1: bool,
     pub sequence_count: u32,

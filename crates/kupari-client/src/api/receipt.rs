@@ -91,8 +91,14 @@ impl ReceiptDocumentError {
 }
 
 impl ReceiptDocument {
-    /// Describes the payment `sequence` of `receipt`. Returns `None` if it holds no such payment.
+    /// Exports the payment `sequence` of a verified `receipt`, without the ids and texts of its other
+    /// payments. Returns `None` if it holds no such payment.
     pub fn new(membership: &Membership, receipt: &Receipt, sequence: u64) -> Option<Self> {
+        let receipt = receipt.select_payments(|other| other == sequence).pop()?;
+        Self::describe_payment(membership, &receipt, sequence)
+    }
+
+    fn describe_payment(membership: &Membership, receipt: &Receipt, sequence: u64) -> Option<Self> {
         let transfer = receipt.iter_transfers().find(|transfer| transfer.sequence == sequence)?;
         Some(Self {
             network_id: membership.config.network_id().to_string(),
@@ -128,8 +134,8 @@ impl ReceiptDocument {
 
         let bytes = BASE64_STANDARD.decode(&self.proof).map_err(|_| MalformedProof)?;
         let receipt = decode(&bytes).map_err(|_| MalformedProof)?;
-        let expected =
-            Self::new(membership, &receipt, self.sequence).ok_or(Mismatch("sequence"))?;
+        let expected = Self::describe_payment(membership, &receipt, self.sequence)
+            .ok_or(Mismatch("sequence"))?;
         let checks = [
             (self.network_id == expected.network_id, OtherNetwork),
             (self.payer == expected.payer, Mismatch("payer")),

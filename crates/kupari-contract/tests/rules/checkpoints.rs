@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kupari_contract::AdmissionError;
+use kupari_types::PaymentList;
 use kupari_types::ledger::Transaction;
 use kupari_types::{AccountId, CutEntry};
 
@@ -86,7 +87,8 @@ fn forged_entry_rejects_the_whole_checkpoint() {
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 5), (PAYEE, PAYER, 7)]);
     let [valid, victim] = [PAYER, PAYEE].map(|payer| cut.get_entry(payer).unwrap());
     let mut raised_total = victim.clone();
-    Arc::make_mut(&mut raised_total.totals).add(ACCOMPLICE, 1).unwrap();
+    let payments = PaymentList::new([(ACCOMPLICE, 1)]);
+    raised_total.totals = victim.totals.with_payments(&payments).unwrap().into();
     let mut altered_header = victim.clone();
     Arc::make_mut(&mut altered_header.head).certified.header.index += 1;
     let batch = fixture.network.create_batch(&cut, PAYEE, &[(ACCOMPLICE, 9)]);

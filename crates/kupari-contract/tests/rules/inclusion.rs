@@ -6,7 +6,7 @@ use kupari_contract::{AdmissionError, Limits, MAX_BLOCK_BYTES};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{AccountId, CutEntry, Digest, Totals};
+use kupari_types::{AccountId, AncestorPeaks, CutEntry, Digest, PaymentList, Totals};
 
 use crate::fixture::*;
 
@@ -16,25 +16,24 @@ const SPAMMER_COUNT: u32 = 99;
 /// Returns the largest checkpoint that has the shape of a valid one. Each `variant` differs.
 fn create_largest_checkpoint(fixture: &Fixture, template: &CutEntry, variant: u64) -> Transaction {
     let membership = &fixture.network.membership;
-    let mut totals = Totals::new(membership);
-    for payee in membership.registry.accounts().chain([membership.config.ledger_payee()]) {
-        totals.add(payee, u64::MAX).unwrap();
-    }
-    let totals = Arc::new(totals);
+    let payees = membership.registry.accounts().chain([membership.config.ledger_payee()]);
+    let payments = PaymentList::new(payees.map(|payee| (payee, u64::MAX)));
+    let totals = Arc::new(Totals::default().with_payments(&payments).unwrap());
+    let peaks = Arc::new(AncestorPeaks { leaf_count: 0, digests: vec![Digest::default(); 36] });
     let create_entry = |payer| {
         let mut head = (*template.head).clone();
         (head.certified.header.payer, head.certified.header.index) = (payer, 1_000 + variant);
         head.certified.proof.siblings = vec![Digest::default(); 16];
         Arc::make_mut(&mut head.certified.certificate).signers =
             membership.registry.accounts().collect();
-        CutEntry { head: Arc::new(head), totals: totals.clone() }
+        CutEntry { head: Arc::new(head), totals: totals.clone(), peaks: peaks.clone() }
     };
     let entries: Vec<_> = membership.registry.accounts().map(create_entry).collect();
     Transaction::SubmitCheckpoint { entries, locks: Vec::new() }
 }
 
 #[test]
-fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
+fn spam_from_99_members_delays_a_checkpoint_13_blocks_and_a_proof_none() {
     let mut fixture = Fixture::new(MEMBER_COUNT as usize);
     let honest = AccountId(MEMBER_COUNT - 1);
     let cut = fixture.create_cut(&[(PAYER, honest, 5)]);
@@ -56,7 +55,7 @@ fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
         assert!(fixture.get_account(PAYER).is_slashed);
         let rejected =
             statuses.iter().filter(|status| matches!(status.outcome, Outcome::Rejected { .. }));
-        assert_eq!(rejected.count(), 10);
+        assert_eq!(rejected.count(), 8);
         statuses.iter().any(|status| status.id == id)
     });
     assert_eq!(block_count, Some(Limits::new(300).get_inclusion_bound(99)));

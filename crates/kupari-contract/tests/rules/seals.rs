@@ -2,7 +2,8 @@
 
 use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
 use kupari_types::{
-    AccountId, Batch, Cut, CutEntry, Digest, Header, HeaderBody, PaymentList, RemittanceLayout,
+    AccountId, Batch, Commitments, Cut, CutEntry, Digest, Header, HeaderBody, PaymentList, Totals,
+    legacy::RemittanceLayout,
 };
 
 use crate::fixture::*;
@@ -98,10 +99,32 @@ fn header_that_no_honest_member_would_endorse_is_not_executed() {
 }
 
 #[test]
-fn payment_to_its_own_payer_is_executed_with_a_version_1_header() {
+fn reported_header_with_smaller_totals_or_a_false_accumulator_is_not_executed() {
     let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    let valid = fixture.network.create_batch(&cut, PAYER, &[(ENDORSER, 50)]);
+    let (header, payments) = (valid.header().clone(), valid.payments());
+    let moved = PaymentList::new([(PAYEE, 1), (ENDORSER, 149)]);
+    let totals_digest = Totals::default().with_payments(&moved).unwrap().compute_digest();
+    let commitments =
+        header.commitments.map(|it| Commitments { ancestors_root: totals_digest, ..it });
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+    for forged in [Header { totals_digest, ..header.clone() }, Header { commitments, ..header }] {
+        let lock =
+            Batch::new(fixture.network.sign_batch(forged).signed().clone(), payments.clone());
+        fixture.assert_redundant(PAYER, create_locks(&[lock]));
+    }
+    finish_seal(&mut fixture);
+    assert_eq!(fixture.get_settled_balances(), [900, 1_100, 1_000, 1_000]);
+}
+
+#[test]
+fn payment_to_its_own_payer_is_executed_with_a_version_1_header() {
+    let mut fixture = Fixture::from_network(Fixture::new(4).network.with_legacy_headers());
     let mut cut = fixture.create_cut(&[]);
-    let skip = Header { session: None, ..cut.create_skip_header(PAYER, 0, [0; 16]) };
+    let skip = fixture.network.get_tip(&cut, PAYER).create_skip_header(0, [0; 16]);
+    let skip = Header { session: None, ..skip };
     fixture.apply_batch(&mut cut, &fixture.network.sign_batch(skip), &QUORUM);
     fixture.settle_cut(&cut);
     let lock = fixture.network.create_batch(&cut, PAYER, &[(PAYER, 1), (PAYEE, 50)]);
@@ -119,7 +142,7 @@ fn batch_with_the_sorted_layout_is_executed_only_in_a_legacy_network() {
         (false, RemittanceLayout::Sorted, 900),
         (false, RemittanceLayout::Indexed, 850),
     ] {
-        let network = Fixture::new(4).network;
+        let network = Fixture::new(4).network.with_legacy_headers();
         let mut fixture =
             Fixture::from_network(if is_legacy { network } else { network.with_current_genesis() });
         let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);

@@ -158,7 +158,7 @@ async fn run_continues_while_no_more_than_f_members_come_and_go() {
 #[tokio::test]
 async fn empty_ledger_gets_every_deposit_id_from_the_mirror() {
     let machines = TestMachines::new();
-    let TestNetwork { membership, keys, ledger_keys } = &machines.network;
+    let TestNetwork { membership, keys, ledger_keys, .. } = &machines.network;
     let mirror = machines.start_mirror("mirror").await;
     let mut original = machines.start_producer("ledger", mirror).await;
     let mut view = LedgerView::from_genesis(membership);

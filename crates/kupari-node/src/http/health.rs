@@ -23,7 +23,7 @@ const SHARED_STATUS_LIFETIME: Duration = Duration::from_millis(10);
 /// The age of the latest ledger block, in block intervals, above which the status warns.
 const MAX_LEDGER_LAG_BLOCKS: u64 = 10;
 /// The blocks until a checkpoint is included, at 300 members of which f send the largest ones.
-const INCLUSION_BLOCKS: u64 = 10;
+const INCLUSION_BLOCKS: u64 = 13;
 
 /// Get the state of this node and its member
 ///

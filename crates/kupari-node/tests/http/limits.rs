@@ -157,12 +157,14 @@ async fn search_reserves_memory_for_its_limit_until_it_ends() {
     assert!(start_read(&mut server, "GET /v1/payments?limit=26").await.is_ok());
 }
 
-/// Returns the status with which `server` answers for a receipt of `payment_count` payments.
+/// Returns the status with which `server` answers for a receipt of `payment_count` payments in
+/// format 2, which is exported whole.
 async fn fetch_receipt_status(server: &mut Server, payment_count: usize) -> u16 {
-    let (network, [payer, payee]) = (TestNetwork::new(4, 0), [0, 1].map(AccountId));
+    let (network, [payer, payee]) =
+        (TestNetwork::new(4, 0).with_legacy_headers(), [0, 1].map(AccountId));
     let mut cut = Cut::new(&network.membership);
     let batch = network.pay(&mut cut, payer, &vec![(payee, 1); payment_count]);
-    let receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), batch.payments(), payee);
+    let receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), &batch, payee).unwrap();
     let request = server.create_request("/v1/receipts/member-0/1").bearer_auth(&server.token);
     let answer_call = async {
         let call = server.receive_call().await;

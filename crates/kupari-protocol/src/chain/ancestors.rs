@@ -15,6 +15,8 @@ pub(super) type CertifiedBatch = (Arc<Batch>, Arc<Head>);
 pub(super) fn list_locked_ancestors(step: &Step, head: &Arc<Head>) -> Vec<CertifiedBatch> {
     let chain = step.state().get_locked_chain(head.header().payer);
     let locks = chain.find_prefix(&head.header().previous).unwrap_or_default();
+    // Their receipts need the totals, which this derives for locks from a snapshot.
+    step.state().cut().get_tip(head.header().payer).append_checked(locks.iter().map(Arc::as_ref));
     let mut ancestors = Vec::<CertifiedBatch>::new();
     for lock in locks.iter().rev() {
         let child = ancestors.last().map_or(head, |(_, child)| child);

@@ -361,9 +361,7 @@ mod tests {
         _ = apply_certified(&mut step, chain, Vec::from_iter(cut.get_entry(payer)), Vec::new())
             .unwrap();
         step.record(ChainRecord::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
-        let header = cut.get_tip(payer).create_seal_header(1, 0);
-        let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
-        let seal = CutEntry { head, totals: cut.get_totals(payer).clone().into() };
+        let seal = network.create_seal(&cut.get_tip(payer), 1, 0);
         cut.merge_entry(&seal);
         let batches = [&[][..], &[(payee, 7)]].map(|payments| {
             (network.pay(&mut cut, payer, payments).into(), cut.get_head(payer).unwrap().clone())

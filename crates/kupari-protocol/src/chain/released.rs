@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kupari_types::{Batch, CutEntry, Digest, SignedHeader};
+use kupari_types::{Batch, CutEntry, Digest, PaymentProof, SignedHeader};
 
 use crate::chain::recent::AppliedBatch;
 use crate::chain::record::ChainRecord;
@@ -43,7 +43,8 @@ pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
     let replaced = entries.iter().filter_map(|entry| {
         let (payer, head) = (entry.payer(), cut.get_head(entry.payer())?);
         let is_kept = head.header().has_payments()
-            && head.header().next_sequence() == state.get_coverage(Incoming, payer).next_sequence
+            && (head.header().first_sequence + 1..=head.header().next_sequence())
+                .contains(&state.get_coverage(Incoming, payer).next_sequence)
             && entry.head.header().previous != *cut.get_head_digest(payer);
         is_kept.then(|| head.to_signed())
     });
@@ -98,12 +99,17 @@ fn keep_stored_remittances(step: &mut Step, entries: &[CutEntry]) {
     for lock in Vec::from_iter(locks.cloned()) {
         let key = (lock.header().payer, lock.header().index);
         if let Some(proof) = step.state().stored_remittances().get(&key)
-            && let chunks = lock.payments().select_chunks(step.member)
-            && !chunks.is_empty()
+            && let Some(payments) = create_payment_proof(step, &lock)
         {
             let (header, remittances) = (lock.header().clone(), proof.clone());
-            let receipt = Box::new(UncertifiedReceipt { header, chunks, remittances });
+            let receipt = Box::new(UncertifiedReceipt { header, payments, remittances });
             step.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
         }
     }
+}
+
+fn create_payment_proof(step: &Step, lock: &Batch) -> Option<PaymentProof> {
+    // This derives the totals of a lock from a snapshot.
+    step.state().get_locked_tip(lock.header().payer);
+    PaymentProof::from_batch(lock, step.member)
 }

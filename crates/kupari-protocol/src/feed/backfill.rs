@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, MemberSet};
+use kupari_types::{AccountId, MemberSet, Receipt};
 
 use self::forgotten_batch::{keep_forgotten_head, query_seal};
 use self::late_details::deliver_late_details;
@@ -60,7 +60,7 @@ struct Fetch {
     scanned_sequence: u64,
     /// For outgoing payments: the end of the part of the chain that the member has lost.
     lost_until_sequence: u64,
-    /// What the counterparty's latest page said that it lacks.
+    /// What the counterparty's latest page has left out.
     gap: Option<ReceiptGap>,
     outstanding: Option<ReceiptQuery>,
     /// When the next query is due, or the outstanding one is repeated.
@@ -340,19 +340,32 @@ impl Fetch {
         let direction = query.direction;
         let coverage = step.state().get_coverage(direction, peer);
         let covered_total = coverage.total;
-        self.gap = gap;
+        // A receipt of format 3 proves the sum of a gap before it, so the payer's word is not needed.
+        self.gap = gap.filter(|gap| {
+            let is_later = |receipt: &&Receipt| receipt.get_sequences().start >= gap.first_sequence;
+            let next_receipt = receipts.iter().find(is_later);
+            direction == Outgoing || next_receipt.is_some_and(|it| it.certified.header.is_legacy())
+        });
         // The feed reports the sum of a gap before any later payment.
-        if let Some(gap) = gap
+        if let Some(gap) = self.gap
             && direction == Incoming
             && coverage.is_before_end(&gap)
         {
-            receipts.retain(|receipt| receipt.certified.header.first_sequence < gap.first_sequence);
+            receipts.retain(|receipt| receipt.get_sequences().start < gap.first_sequence);
             next_sequence = next_sequence.min(gap.first_sequence);
         }
         for receipt in receipts {
-            let state = step.state();
-            if receipt.certified.header.first_sequence
-                >= state.get_coverage(direction, peer).next_sequence
+            let (state, start) = (step.state(), receipt.get_sequences().start);
+            let coverage = state.get_coverage(direction, peer);
+            let total_before = receipt.get_total_before().filter(|_| direction == Incoming);
+            if let Some(total) = total_before.filter(|&total| total > coverage.total) {
+                let first_sequence = coverage.next_sequence;
+                self.gap = Some(ReceiptGap { first_sequence, next_sequence: start, total });
+                next_sequence = next_sequence.min(start);
+                break;
+            }
+            if start >= coverage.next_sequence
+                && total_before.is_none_or(|total| total == coverage.total)
                 && receipt.compute_amount() <= state.get_uncovered_amount(direction, peer).into()
             {
                 self.progress.credit_receipt(step.now_ms(), get_encoded_size(&receipt));

@@ -11,12 +11,15 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, CertificateVerifier, HeaderBody, Receipt, get_generation};
+use kupari_types::{
+    AccountId, CertificateVerifier, HeaderBody, Receipt, RemittanceProof, get_generation,
+};
 
 use super::backfill::import_late_details;
 use super::incoming::Inboxes;
 use crate::api::RequestError;
 use crate::feed::record::FeedRecord;
+use crate::feed::state::imports::get_import_key;
 use crate::history::catch_damage;
 use crate::history::query::contradicts_remittances;
 use crate::message::ChainMessage;
@@ -44,7 +47,7 @@ struct Progress {
 
 #[derive(Default)]
 pub(crate) struct Importer {
-    /// By payer and batch index.
+    /// By [`get_import_key`].
     progress: BTreeMap<(AccountId, u64), Progress>,
     next_scan_ms: u64,
 }
@@ -73,13 +76,15 @@ pub(crate) fn keep_receipt(
     committed: &mut Committed<'_>,
     receipt: &Receipt,
 ) -> io::Result<Result<(), RequestError>> {
-    let header = &receipt.certified.header;
-    if step.state().has_reported_batch(header) && import_late_details(step, committed, receipt)? {
+    if step.state().has_reported_receipt(receipt) && import_late_details(step, committed, receipt)?
+    {
         return Ok(Ok(()));
     }
     let receipts = step.state().imported_receipts();
-    let kept = receipts.get(&(header.payer, header.index));
-    if kept.is_none_or(|kept| kept.remittances.is_none() && receipt.remittances.is_some()) {
+    let count_remittances =
+        |receipt: &Receipt| receipt.remittances.as_ref().map(RemittanceProof::payment_count);
+    let kept = receipts.get(&get_import_key(receipt));
+    if kept.is_none_or(|kept| count_remittances(kept) < count_remittances(receipt)) {
         if receipts.len() >= MAX_RECEIPT_COUNT
             || get_encoded_size(&(receipts, receipt)) > MAX_RECEIPT_BYTES
         {
@@ -116,7 +121,8 @@ fn get_last_signed_index(state: &MemberState, payer: AccountId) -> u64 {
 /// Returns whether the cut shows that a seal has timed out without the batch of `receipt`.
 fn is_omitted_by_seal(state: &MemberState, receipt: &Receipt) -> bool {
     let (header, payer) = (&receipt.certified.header, receipt.payer());
-    let exceeds_total = header.first_sequence >= state.get_coverage(Incoming, payer).next_sequence
+    let exceeds_total = receipt.get_sequences().start
+        >= state.get_coverage(Incoming, payer).next_sequence
         && receipt.compute_amount() > state.get_uncovered_amount(Incoming, payer).into();
     header.generation() < get_generation(state.cut().get_index(payer))
         && (header.index > get_last_signed_index(state, payer) || exceeds_total)
@@ -143,14 +149,13 @@ impl Importer {
     /// Shows everybody the certificate that has been due for longest. Its endorsers hold the batch and
     /// its ancestors, apply them and announce that.
     fn broadcast_certificate(&mut self, step: &mut Step, payers: &BTreeSet<AccountId>) {
-        let get_key = |receipt: &Receipt| (receipt.payer(), receipt.certified.header.index);
         let unapplied =
             payers.iter().filter_map(|&payer| step.state().find_unapplied_receipt(payer));
         let earliest = unapplied.min_by_key(|receipt| {
-            self.progress.get(&get_key(receipt)).map(|progress| progress.next_broadcast_ms)
+            self.progress.get(&get_import_key(receipt)).map(|progress| progress.next_broadcast_ms)
         });
         let Some(receipt) = earliest else { return };
-        let progress = self.progress.entry(get_key(receipt)).or_default();
+        let progress = self.progress.entry(get_import_key(receipt)).or_default();
         if progress.next_broadcast_ms <= step.now_ms() {
             progress.next_broadcast_ms =
                 step.now_ms() + (step.tuning.gossip_ms << progress.backoff_exponent);
@@ -167,19 +172,24 @@ impl Importer {
         let state = step.state();
         let last_index = get_last_signed_index(state, payer);
         let (mut deliverable, mut amount) = (Vec::new(), 0);
+        let mut next_sequence = state.get_coverage(Incoming, payer).next_sequence;
         for receipt in state.iter_imported_receipts(payer) {
             let header = &receipt.certified.header;
-            let is_due = header.index <= last_index && !state.has_reported_batch(header);
+            let is_due = header.index <= last_index && !state.has_reported_receipt(receipt);
             let Some(proof) = receipt.remittances.as_ref().filter(|_| is_due) else { continue };
-            let progress = self.progress.entry((payer, header.index)).or_default();
-            if !std::mem::replace(&mut progress.has_passed_remittances, true) {
+            let progress = self.progress.entry(get_import_key(receipt)).or_default();
+            if !receipt.is_partial()
+                && !std::mem::replace(&mut progress.has_passed_remittances, true)
+            {
                 inboxes.handle_remittances(step, payer, header.index, proof.clone(), 0);
             }
             // The cut does not show whether an earlier seal has omitted a batch. The ledger
             // certifies only a batch that it has executed.
-            if header.generation() == get_generation(last_index)
-                || receipt.certified.certificate.ledger_signature.is_some()
-            {
+            let is_in_chain = header.generation() == get_generation(last_index)
+                || receipt.certified.certificate.ledger_signature.is_some();
+            // Receipts of one row may overlap.
+            if is_in_chain && receipt.get_sequences().start >= next_sequence {
+                next_sequence = receipt.get_sequences().end;
                 amount += receipt.compute_amount();
                 deliverable.push(receipt.clone());
             }
@@ -199,16 +209,15 @@ impl Importer {
     ) -> io::Result<()> {
         let state = step.state();
         let finished = state.imported_receipts().values().filter(|receipt| {
-            let header = &receipt.certified.header;
-            state.has_reported_batch(header) || is_omitted_by_seal(state, receipt)
+            state.has_reported_receipt(receipt) || is_omitted_by_seal(state, receipt)
         });
         for receipt in Vec::from_iter(finished.take(MAX_LOOKUPS_PER_SCAN).cloned()) {
-            let (payer, index) = (receipt.payer(), receipt.certified.header.index);
+            let (payer, position) = get_import_key(&receipt);
             if is_omitted_by_seal(step.state(), &receipt) {
                 let payer = step.membership.registry.get_name(payer);
                 tracing::error!(
                     payer,
-                    index,
+                    index = receipt.certified.header.index,
                     "a seal has omitted the batch of an imported receipt"
                 );
             } else {
@@ -219,8 +228,8 @@ impl Importer {
                     Err(_) => continue,
                 }
             }
-            self.progress.remove(&(payer, index));
-            step.record_lazily(FeedRecord::DropReceipt(payer, index));
+            self.progress.remove(&(payer, position));
+            step.record_lazily(FeedRecord::DropReceipt(payer, position));
         }
         Ok(())
     }

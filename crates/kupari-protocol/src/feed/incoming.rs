@@ -80,8 +80,13 @@ impl Inboxes {
         }
         for IncomingBatch { applied, total_before } in change.incoming_batches {
             let head = applied.head.as_ref().clone();
-            let receipt = Receipt::new(head, applied.batch.payments(), step.member);
-            let (payer, byte_count) = (receipt.payer(), get_encoded_size(&receipt));
+            let payer = head.header().payer;
+            let Some(receipt) = Receipt::new(head, &applied.batch, step.member) else {
+                // The payer is asked for the receipt, as after a merge.
+                self.inboxes.entry(payer).or_default();
+                continue;
+            };
+            let byte_count = get_encoded_size(&receipt);
             let (inbox, applied_ms) = (self.inboxes.entry(payer).or_default(), step.now_ms());
             inbox.undelivered_bytes += byte_count;
             inbox.undelivered.push_back(Undelivered {
@@ -163,12 +168,12 @@ impl Inbox {
     fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: AccountId) {
         while let Some(next) = self.undelivered.front() {
             let coverage = *step.state().get_coverage(Incoming, payer);
-            let header = &next.receipt.certified.header;
+            let sequences = next.receipt.get_sequences();
             // The coverage exceeds `total_before` if the payer overstated the sum of a gap.
-            let is_covered = header.next_sequence() <= coverage.next_sequence
-                || next.total_before < coverage.total;
+            let is_covered =
+                sequences.end <= coverage.next_sequence || next.total_before < coverage.total;
             // A payer that is still sending earlier receipts has not withheld this remittance.
-            let approach_ms = backfill.get_approach_ms(payer, header.first_sequence);
+            let approach_ms = backfill.get_approach_ms(payer, sequences.start);
             let waiting_since_ms = next.applied_ms.max(approach_ms.unwrap_or(0));
             let is_ready = is_covered
                 || next.total_before == coverage.total
@@ -183,12 +188,12 @@ impl Inbox {
     }
 
     /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
-    /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
-    /// exceeds its certified total.
+    /// head. A payer that lies about a gap before a batch of format 1 or 2 moves amounts between its own
+    /// events, whose sum never exceeds its certified total.
     fn report_gap(&mut self, step: &mut Step, backfill: &mut Backfill, payer: AccountId) {
         let (cut, coverage) = (step.state().cut(), step.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
-            Some(next) => (next.receipt.certified.header.first_sequence, next.total_before),
+            Some(next) => (next.receipt.get_sequences().start, next.total_before),
             None => (cut.get_next_sequence(payer), cut.get_totals(payer).get(step.member)),
         };
         let gap = backfill.get_gap(payer).filter(|gap| {

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
 use kupari_types::{AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
 
-/// The texts of one batch, and their lengths.
-const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 32 * MAX_BATCH_PAYMENTS;
+/// The texts of one batch, and their lengths and amounts.
+const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 33 * MAX_BATCH_PAYMENTS;
 
 define_tagged_enum! {
     /// A message about the receipts of saved payments.

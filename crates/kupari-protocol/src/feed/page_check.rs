@@ -38,7 +38,7 @@ pub(crate) struct CheckedPage {
     result: Result<VerifiedPage, InvalidData>,
 }
 
-/// A page whose receipts are valid and in the order of their batches.
+/// A page whose receipts are valid and in sequence order, without overlap.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifiedPage(ReceiptPage);
 
@@ -60,8 +60,11 @@ impl PageChecker {
         peer: AccountId,
         page: ReceiptPage,
     ) -> Option<CheckedPage> {
-        let get_index = |receipt: &Receipt| receipt.certified.header.index;
-        if !page.receipts.is_sorted_by(|left, right| get_index(left) < get_index(right)) {
+        let is_ordered = |left: &Receipt, right: &Receipt| {
+            let [left_index, right_index] = [left, right].map(|it| it.certified.header.index);
+            left_index <= right_index && left.get_sequences().end <= right.get_sequences().start
+        };
+        if !page.receipts.is_sorted_by(is_ordered) {
             return Some(CheckedPage { peer, result: Err(InvalidData("malformed receipt page")) });
         }
         if page.receipts.iter().all(|receipt| verifier.is_known(&receipt.certified.certificate))
@@ -118,7 +121,7 @@ fn limit_pairings(page: &mut ReceiptPage, verifier: &CertificateVerifier) {
     let receipts = page.receipts.iter().enumerate();
     let mut costly = receipts.filter(|(_, it)| !verifier.is_known(&it.certified.certificate));
     if let Some((index, first_dropped)) = costly.nth(PAGE_PAIRING_LIMIT) {
-        page.next_sequence = page.next_sequence.min(first_dropped.certified.header.first_sequence);
+        page.next_sequence = page.next_sequence.min(first_dropped.get_sequences().start);
         page.receipts.truncate(index);
     }
 }
@@ -150,7 +153,7 @@ mod tests {
         let create_receipt = |_| {
             let batch = network.pay(&mut cut, PAYER, &[(step.member, 1)]);
             let head = Head::clone(cut.get_head(PAYER).unwrap());
-            Receipt::new(head, batch.payments(), step.member)
+            Receipt::new(head, &batch, step.member).unwrap()
         };
         let receipts = (0..receipt_count).map(create_receipt).collect();
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
@@ -185,7 +188,7 @@ mod tests {
         let trimmed = run_check(&mut step, chain, &checker, &page).unwrap();
         let (kept, dropped) = page.receipts.split_at(PAGE_PAIRING_LIMIT);
         assert_eq!(trimmed.receipts, kept);
-        assert_eq!(trimmed.next_sequence, dropped[0].certified.header.first_sequence);
+        assert_eq!(trimmed.next_sequence, dropped[0].get_sequences().start);
         assert_eq!(run_check(&mut step, chain, &checker, &page), Some(page));
     }
 
@@ -196,7 +199,7 @@ mod tests {
         let alterations: [fn(&mut [Receipt]); 5] = [
             |receipts| receipts[1].signature = receipts[0].signature,
             |receipts| receipts[1].certified.header.outflow += 1,
-            |receipts| receipts[1].chunks.clear(),
+            |receipts| receipts[1].payments = receipts[0].payments.clone(),
             |receipts| receipts.swap(1, 2),
             |receipts| {
                 let aggregate = receipts[0].certified.certificate.aggregate;

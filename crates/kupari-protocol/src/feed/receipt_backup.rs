@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kupari_types::{AccountId, MemberSet, Receipt};
+use kupari_types::{AccountId, MemberSet, PaymentList, Receipt};
 
 pub(crate) use self::recovery::RecoveredReceipts;
 use self::replica::RateLimiter;
@@ -148,7 +148,7 @@ impl ReceiptBackup {
                 Some(BackupItem {
                     payee,
                     total_before,
-                    body: BackupBody::Saved(batch.create_receipt(payee)?),
+                    body: BackupBody::Saved(batch.create_receipt(payee, 0)?),
                 })
             })
         };
@@ -156,18 +156,23 @@ impl ReceiptBackup {
     }
 
     fn collect_pending_items(&mut self, step: &mut Step, committed: &MemberState) -> Vec<Bytes> {
-        let (mut totals, mut items) = (BTreeMap::new(), Vec::new());
+        let (mut totals, mut items) = (committed.cut().get_totals(step.member).clone(), Vec::new());
         for batch in committed.outbox().pending().iter() {
             let payments = batch.payments.iter().map(|(_, payment)| payment);
+            let amounts = payments.clone().map(|it| (it.request.payee, it.request.amount));
+            let Some(new_totals) = totals.with_payments(&PaymentList::new(amounts)) else { break };
+            totals = new_totals;
             for (payee, amount) in sum_disconnected_payees(step, payments.clone()) {
-                let total = totals
-                    .entry(payee)
-                    .or_insert(committed.cut().get_totals(step.member).get(payee));
-                let total_before = std::mem::replace(total, total.saturating_add(amount));
+                let total_before = totals.get(payee) - amount;
                 let create_item = || {
                     let payments = payments.clone().map(Arc::as_ref);
-                    let receipt =
-                        UncertifiedReceipt::new(&batch.header, &batch.salt_seed, payments, payee)?;
+                    let receipt = UncertifiedReceipt::new(
+                        &batch.header,
+                        &batch.salt_seed,
+                        payments,
+                        &totals,
+                        payee,
+                    )?;
                     Some(BackupItem { payee, total_before, body: BackupBody::Pending(receipt) })
                 };
                 let key = (batch.header.index, false);

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kupari_types::ledger::Settlement;
-use kupari_types::{AccountId, Head, PaymentChunk, Receipt, RemittanceProof};
+use kupari_types::{AccountId, Head, PaymentProof, Receipt, RemittanceProof};
 
 use crate::api::{FeedCorrection, MissingRange};
 use crate::feed::receipt_backup::append_backup;
+use crate::feed::state::imports::get_import_key;
 use crate::formats::define_tagged_enum;
 use crate::history::HistoryBody;
 use crate::message::Direction;
@@ -22,7 +23,7 @@ define_tagged_enum! {
         /// A `Deliver` of payments in the head of `payer`, which is half of a receipt's bytes.
         DeliverFromHead {
             payer: AccountId,
-            chunks: Vec<PaymentChunk>,
+            payments: PaymentProof,
             remittances: Option<RemittanceProof>,
         } = 10,
         /// Goes on without the details of saved payments.
@@ -35,9 +36,9 @@ define_tagged_enum! {
         AddStatements { settlements: Vec<Settlement>, last_number: u64 } = 30,
         /// Adds late details from a receipt that a client imported.
         ImportDetails(Receipt) = 31,
-        /// Keeps a receipt that a client imported, in place of any other of its batch.
+        /// Keeps a receipt that a client imported, in place of any other with its key.
         KeepReceipt(Arc<Receipt>) = 33,
-        /// Drops the imported receipt of this payer and batch index.
+        /// Drops the imported receipt with this key.
         DropReceipt(AccountId, u64) = 34,
         /// Starts a revision, and discards the statements after that of this settlement, or all.
         StartRevision(Option<Arc<Settlement>>) = 41,
@@ -68,8 +69,8 @@ impl FeedRecord {
         };
         match self {
             Self::Deliver(receipt) if receipt.payee == state.member && is_from_head(&receipt) => {
-                let (payer, Receipt { chunks, remittances, .. }) = (receipt.payer(), receipt);
-                Self::DeliverFromHead { payer, chunks, remittances }
+                let (payer, Receipt { payments, remittances, .. }) = (receipt.payer(), receipt);
+                Self::DeliverFromHead { payer, payments, remittances }
             }
             record => record,
         }
@@ -83,12 +84,11 @@ impl MemberState {
                 self.deliver_incoming(receipt, history);
             }
             FeedRecord::Deliver(receipt) => self.recover_outgoing(receipt, history),
-            FeedRecord::DeliverFromHead { payer, chunks, remittances } => {
+            FeedRecord::DeliverFromHead { payer, payments, remittances } => {
                 let head = self.chain.cut.get_head(*payer).expect("the record names a head");
-                let Head { certified, signature } = Head::clone(head);
-                let (payee, chunks, remittances) =
-                    (self.member, chunks.clone(), remittances.clone());
-                let receipt = Receipt { certified, signature, payee, chunks, remittances };
+                let (payments, remittances) = (payments.clone(), remittances.clone());
+                let receipt =
+                    Receipt::from_proofs(Head::clone(head), self.member, payments, remittances);
                 self.deliver_incoming(&receipt, history);
             }
             FeedRecord::ReportMissing(direction, range) => {
@@ -118,8 +118,7 @@ impl MemberState {
                 history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));
             }
             FeedRecord::KeepReceipt(receipt) => {
-                let key = (receipt.payer(), receipt.certified.header.index);
-                self.feed.imported_receipts.insert(key, receipt.clone());
+                self.feed.imported_receipts.insert(get_import_key(receipt), receipt.clone());
             }
             &FeedRecord::DropReceipt(payer, index) => {
                 _ = self.feed.imported_receipts.remove(&(payer, index))

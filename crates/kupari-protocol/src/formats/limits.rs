@@ -6,7 +6,7 @@
 //! sender, or be evicted by the sender's [`Usage`](kupari_types::Usage). So a member that floods uses
 //! up its own share and the spare one, but never an honest member's.
 
-use kupari_types::{MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
+use kupari_types::{MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, legacy};
 
 use crate::scheduler::Traffic;
 
@@ -26,7 +26,8 @@ pub(crate) const LIST_ITEM_BYTES: usize = 512;
 pub(crate) const WINDOW_HEADER_BYTES: usize = MAX_LOCKED_HEADERS * LIST_ITEM_BYTES;
 /// Enough for the batches of a window.
 pub(crate) const WINDOW_BYTES: usize = WINDOW_HEADER_BYTES + 12 * MAX_LOCKED_PAYMENTS;
-pub(crate) const BATCH_BYTES: usize = 12 * MAX_BATCH_PAYMENTS;
+/// Enough for the payments of a batch in format 1 or 2, which exceed any rows.
+pub(crate) const BATCH_BYTES: usize = 12 * legacy::MAX_BATCH_PAYMENTS;
 
 /// The work of handling a message, beyond what is linear in its size or in the number of members.
 pub(crate) enum Work {

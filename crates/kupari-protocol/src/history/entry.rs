@@ -1,17 +1,14 @@
 //! The entries of the history and their index keys.
 
-use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::crypto::Signature;
-use kupari_types::encoding::{DeltaCodec, get_encoded_size};
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::text::find_other_normal_form;
-use kupari_types::{
-    AccountId, CertifiedHeader, Head, Header, PaymentList, Receipt, ReceiptGroup, RemittanceLayout,
-    RemittanceSet, SignedHeader,
-};
+use kupari_types::{AccountId, Head, Header, Receipt, ReceiptGroup, SignedHeader};
 
+use super::SentBatch;
 use super::forgotten::{
     UncertifiedReceipt, create_forgotten_head_key, create_seal_key, create_uncertified_receipt_key,
     get_certified_index,
@@ -122,71 +119,10 @@ pub struct AcceptedPayment {
     pub accepted_at_ms: u64,
 }
 
-/// A saved batch of the member, from which every payee's receipt can be rebuilt.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SentBatch {
-    /// The header and its certificate.
-    pub certified: CertifiedHeader,
-    /// The member's signature of the header.
-    pub signature: Signature,
-    /// The seed of the remittance salts.
-    pub salt_seed: [u8; 16],
-    /// The payments, in sequence order.
-    #[borsh(serialize_with = "write_payments", deserialize_with = "read_payments")]
-    pub payments: Vec<Arc<AcceptedPayment>>,
-}
-
-fn write_payments(
-    payments: &[Arc<AcceptedPayment>],
-    writer: &mut impl io::Write,
-) -> io::Result<()> {
-    DeltaCodec::default().write_list(payments, writer)
-}
-
-fn read_payments(reader: &mut impl io::Read) -> io::Result<Vec<Arc<AcceptedPayment>>> {
-    DeltaCodec::default().read_list(reader)
-}
-
 impl AcceptedPayment {
     /// Returns the idempotency key.
     pub fn id(&self) -> &str {
         &self.request.remittance.id
-    }
-}
-
-/// Returns the two parts of a batch of `payments`: the one for endorsers and the one for payees.
-/// A `header` that was built earlier decides the layout.
-pub(crate) fn split_payments<'a>(
-    header: Option<&Header>,
-    salt_seed: &[u8; 16],
-    payments: impl Iterator<Item = &'a AcceptedPayment> + Clone,
-) -> (PaymentList, RemittanceSet) {
-    let layout =
-        header.and_then(Header::get_remittance_layout).unwrap_or(RemittanceLayout::Indexed);
-    let requests = payments.map(|payment| &payment.request);
-    let list = PaymentList::new(requests.clone().map(|request| (request.payee, request.amount)));
-    (
-        list,
-        RemittanceSet::with_layout(
-            layout,
-            salt_seed,
-            requests.map(|request| (request.payee, &request.remittance)),
-        ),
-    )
-}
-
-impl SentBatch {
-    /// Returns the receipt for `payee`, if the batch pays it.
-    pub(crate) fn create_receipt(&self, payee: AccountId) -> Option<Receipt> {
-        self.payments.iter().find(|payment| payment.request.payee == payee)?;
-        let (list, remittances) = split_payments(
-            Some(&self.certified.header),
-            &self.salt_seed,
-            self.payments.iter().map(Arc::as_ref),
-        );
-        let remittances = remittances.into_proofs().find(|(id, _)| *id == payee).map(|(_, it)| it);
-        let head = Head { certified: self.certified.clone(), signature: self.signature };
-        Some(Receipt { remittances, ..Receipt::new(head, &list, payee) })
     }
 }
 
@@ -265,8 +201,12 @@ impl HistoryEntry {
         self.get_sent_header().into_iter().chain(received)
     }
 
-    pub(super) fn find_header(&self, payer: AccountId) -> Option<&Header> {
-        self.iter_headers().find(|header| header.payer == payer)
+    /// Returns the sequence numbers of `payer` that the entry covers.
+    pub(super) fn find_sequences(&self, payer: AccountId) -> Option<Range<u64>> {
+        match &self.body {
+            HistoryBody::Sent(batch) => Some(batch.get_sequences()),
+            _ => self.find_receipt(payer).map(Receipt::get_sequences),
+        }
     }
 
     /// Returns the ids of the member's own payments that reach their final status in this entry.
@@ -345,9 +285,9 @@ impl HistoryEntry {
         if let HistoryBody::EvictedHeader(serial, signed) = &self.body {
             return super::evicted::list_keys(*serial, &signed.header);
         }
-        let batch_keys = self.iter_headers().map(|header| {
-            let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);
-            create_batch_key(header.payer, header.next_sequence().saturating_sub(1), payee)
+        let batch_keys = self.iter_headers().filter_map(|&Header { payer, .. }| {
+            let payee = self.get_receipts().first().map_or(payer, |receipt| receipt.payee);
+            Some(create_batch_key(payer, self.find_sequences(payer)?.end.saturating_sub(1), payee))
         });
         id_keys.chain(batch_keys).collect()
     }

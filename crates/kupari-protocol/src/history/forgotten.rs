@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{
-    AccountId, Head, Header, HeaderBody, MAX_LOCKED_HEADERS, PaymentChunk, Receipt, RemittanceProof,
+    AccountId, Head, Header, HeaderBody, MAX_LOCKED_HEADERS, PaymentProof, Receipt,
+    RemittanceProof, Totals,
 };
 
 use super::{AcceptedPayment, HistoryBody, HistoryStore, split_payments};
@@ -17,37 +18,33 @@ use super::{AcceptedPayment, HistoryBody, HistoryStore, split_payments};
 pub struct UncertifiedReceipt {
     /// The batch's header.
     pub header: Header,
-    /// The chunks that pay the member.
-    pub chunks: Vec<PaymentChunk>,
+    /// The payments to the member.
+    pub payments: PaymentProof,
     /// Their remittances, unverified.
     pub remittances: RemittanceProof,
 }
 
 impl UncertifiedReceipt {
-    /// Returns the part of a batch of `payments` that pays `payee`, if there is one.
+    /// Returns the part of a batch of `payments` that pays `payee`, if there is one. The payer has
+    /// `totals` after the batch.
     pub(crate) fn new<'a>(
         header: &Header,
         salt_seed: &[u8; 16],
         payments: impl Iterator<Item = &'a AcceptedPayment> + Clone,
+        totals: &Totals,
         payee: AccountId,
     ) -> Option<Self> {
         let (list, remittances) = split_payments(Some(header), salt_seed, payments);
         let (_, remittances) = remittances.into_proofs().find(|(id, _)| *id == payee)?;
-        Some(Self { header: header.clone(), chunks: list.select_chunks(payee), remittances })
+        let payments = PaymentProof::new(&list, list.select_totals(totals), payee)?;
+        Some(Self { header: header.clone(), payments, remittances })
     }
 
     /// Returns the receipt, if `head` is this batch's or that of the seal that executed it.
     pub(crate) fn complete_with_head(self, head: &Head, payee: AccountId) -> Option<Receipt> {
-        let Head { certified, signature } =
-            head.certify_previous(&self.header).unwrap_or_else(|| head.clone());
-        let (chunks, remittances) = (self.chunks, Some(self.remittances));
-        (certified.header == self.header).then_some(Receipt {
-            certified,
-            signature,
-            payee,
-            chunks,
-            remittances,
-        })
+        let head = head.certify_previous(&self.header).unwrap_or_else(|| head.clone());
+        (*head.header() == self.header)
+            .then(|| Receipt::from_proofs(head, payee, self.payments, Some(self.remittances)))
     }
 }
 

@@ -209,7 +209,41 @@ pub(crate) fn find_released_lock(
 
 /// Returns whether the history has the remittances of the incoming batch with this `header`.
 pub(crate) fn has_remittances(history: &mut dyn HistoryStore, header: &Header) -> io::Result<bool> {
-    test_receipt(history, header, |receipt| receipt.remittances.is_some())
+    let Some(start) = find_batches(history, header.payer, header.first_sequence, 1)?.pop() else {
+        return Ok(false);
+    };
+    let (entry, _) = history.read(start)?;
+    let receipt = entry.find_receipt(header.payer).filter(|it| it.certified.header == *header);
+    // The import of one payment leaves the other payments of its row without remittances.
+    let is_import = |it: &Receipt| it.is_partial() && it.get_sequences().count() == 1;
+    Ok(receipt.is_some_and(|it| it.remittances.is_some() && !is_import(it)))
+}
+
+/// Splits a verified incoming `receipt` into receipts of at most one block, and returns those with the
+/// payments among `sequences` whose remittances the history lacks.
+pub(crate) fn select_new_details(
+    history: &mut dyn HistoryStore,
+    receipt: Receipt,
+    sequences: Range<u64>,
+) -> io::Result<Vec<Receipt>> {
+    let mut new_receipts = Vec::new();
+    for block in receipt.split_into_blocks().into_iter().filter(|it| it.remittances.is_some()) {
+        let (header, block_sequences) = (&block.certified.header, block.get_sequences());
+        let (first, end) = (block_sequences.start, block_sequences.end);
+        let mut known_ranges = Vec::new();
+        visit_overlapping_receipts(history, &block, |stored| {
+            known_ranges.extend(stored.remittances.as_ref().map(|_| stored.get_sequences()));
+        })?;
+        let is_new = |sequence| {
+            sequences.contains(&sequence) && !known_ranges.iter().any(|it| it.contains(&sequence))
+        };
+        if is_new(first) && (header.is_legacy() || (first..end).all(is_new)) {
+            new_receipts.push(block);
+        } else if !header.is_legacy() && (first..end).any(is_new) {
+            new_receipts.extend(block.select_payments(is_new));
+        }
+    }
+    Ok(new_receipts)
 }
 
 /// Returns whether the history gives a payment of the incoming `receipt` another remittance.
@@ -217,30 +251,37 @@ pub(crate) fn contradicts_remittances(
     history: &mut dyn HistoryStore,
     receipt: &Receipt,
 ) -> io::Result<bool> {
-    test_receipt(history, &receipt.certified.header, |stored| {
+    let mut has_contradiction = false;
+    visit_overlapping_receipts(history, receipt, |stored| {
         let remittances = HashMap::<_, _>::from_iter(
             stored.iter_transfers().filter_map(|it| Some((it.sequence, it.remittance?))),
         );
-        receipt.iter_transfers().any(|transfer| {
+        has_contradiction |= receipt.iter_transfers().any(|transfer| {
             let pair = transfer.remittance.zip(remittances.get(&transfer.sequence));
             pair.is_some_and(|(remittance, &stored)| remittance != stored)
-        })
-    })
+        });
+    })?;
+    Ok(has_contradiction)
 }
 
-/// Returns whether the history has a receipt with this `header` that satisfies `predicate`.
-fn test_receipt(
+/// Calls `visit` with each stored receipt that shares its header and a sequence number with `receipt`.
+fn visit_overlapping_receipts(
     history: &mut dyn HistoryStore,
-    header: &Header,
-    predicate: impl FnOnce(&Receipt) -> bool,
-) -> io::Result<bool> {
-    let Some(start) = find_batches(history, header.payer, header.first_sequence, 1)?.pop() else {
-        return Ok(false);
-    };
-    let (entry, _) = history.read(start)?;
-    let receipt =
-        entry.find_receipt(header.payer).filter(|receipt| receipt.certified.header == *header);
-    Ok(receipt.is_some_and(predicate))
+    receipt: &Receipt,
+    mut visit: impl FnMut(&Receipt),
+) -> io::Result<()> {
+    let (header, mut sequences) = (&receipt.certified.header, receipt.get_sequences());
+    while !sequences.is_empty()
+        && let Some(start) = find_batches(history, header.payer, sequences.start, 1)?.pop()
+        && let (entry, _) = history.read(start)?
+        && let Some(stored) = entry.find_receipt(header.payer)
+        && stored.certified.header == *header
+        && stored.get_sequences().start < sequences.end
+    {
+        visit(stored);
+        sequences.start = stored.get_sequences().end.max(sequences.start + 1);
+    }
+    Ok(())
 }
 
 /// Returns the receipt of a payment that the member sent or received.
@@ -249,20 +290,15 @@ pub(crate) fn find_receipt(
     payer: AccountId,
     sequence: u64,
 ) -> io::Result<Option<Receipt>> {
-    // A recovered batch has one entry per payee. Every other batch has one entry.
+    // A recovered batch of format 1 or 2 has one entry per payee, each with all its sequence numbers.
     for limit in [1, kupari_types::MAX_MEMBER_COUNT] {
         for start in find_batches(history, payer, sequence, limit)? {
             let (entry, _) = history.read(start)?;
-            let Some(header) =
-                entry.find_header(payer).filter(|header| header.first_sequence <= sequence)
-            else {
+            if entry.find_sequences(payer).is_none_or(|sequences| sequence < sequences.start) {
                 return Ok(None);
-            };
+            }
             let receipt = match &entry.body {
-                HistoryBody::Sent(batch) => {
-                    let payment = &batch.payments[(sequence - header.first_sequence) as usize];
-                    batch.create_receipt(payment.request.payee)
-                }
+                HistoryBody::Sent(batch) => batch.create_payment_receipt(sequence),
                 _ => entry.find_receipt(payer).cloned(),
             };
             let contains_payment = |receipt: &Receipt| {
@@ -283,34 +319,42 @@ pub(crate) fn read_receipts(
     [payer, payee]: [AccountId; 2],
     from_sequence: u64,
 ) -> io::Result<(Vec<Receipt>, Option<u64>)> {
-    let (mut receipts, mut byte_count, mut scan_count) = (Vec::new(), 0, 0);
+    let (mut receipts, mut byte_count, mut scan_count) = (Vec::<Receipt>::new(), 0, 0);
     let (mut next_sequence, mut receipt_bytes) = (from_sequence, 0);
     let mut limit = PAGE_SCAN_LIMIT;
     loop {
         let starts = find_batches(history, payer, from_sequence, limit)?;
         for &start in &starts[scan_count..] {
             let (entry, _) = history.read(start)?;
-            let Some(header) = entry.find_header(payer) else { continue };
+            let Some(sequences) = entry.find_sequences(payer) else { continue };
             let is_full = receipts.len() >= PAGE_RECEIPT_LIMIT
                 || byte_count >= PAGE_BYTE_LIMIT
                 || scan_count + 1 >= PAGE_SCAN_LIMIT;
             // A page ends between batches, never between the entries of one recovered batch.
-            if is_full && header.next_sequence() > next_sequence {
+            if is_full && sequences.end > next_sequence {
                 return Ok((receipts, Some(next_sequence)));
             }
             let receipt = match &entry.body {
-                HistoryBody::Sent(batch) => batch.create_receipt(payee),
+                HistoryBody::Sent(batch) => batch.create_receipt(payee, from_sequence),
                 _ => entry.find_receipt(payer).filter(|receipt| receipt.payee == payee).cloned(),
             };
-            if let Some(receipt) = receipt {
-                receipt_bytes += get_encoded_size(&receipt);
-                if receipt_bytes > PAGE_BYTE_LIMIT && !receipts.is_empty() {
-                    return Ok((receipts, Some(header.first_sequence)));
+            for block in receipt.into_iter().flat_map(Receipt::split_into_blocks) {
+                let Range { start, end } = block.get_sequences();
+                // The sum of a row overlaps those of its payments whose details arrived later.
+                let previous_end = receipts.last().map_or(0, |last| last.get_sequences().end);
+                if end <= from_sequence || start < previous_end {
+                    continue;
                 }
-                receipts.push(receipt);
+                receipt_bytes += get_encoded_size(&block);
+                if receipt_bytes > PAGE_BYTE_LIMIT && !receipts.is_empty()
+                    || receipts.len() == PAGE_RECEIPT_LIMIT
+                {
+                    return Ok((receipts, Some(start)));
+                }
+                receipts.push(block);
             }
             byte_count += entry.count_decoded_bytes();
-            next_sequence = header.next_sequence();
+            next_sequence = sequences.end;
             scan_count += 1;
             // No other entry has this batch, so the page can end without decoding the next one.
             if byte_count >= PAGE_BYTE_LIMIT && matches!(entry.body, HistoryBody::Sent(_)) {
@@ -329,8 +373,9 @@ pub(crate) fn read_receipts(
 mod tests {
     use std::sync::Arc;
 
+    use kupari_types::legacy::MAX_BATCH_PAYMENTS;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, MAX_BATCH_PAYMENTS, Remittance};
+    use kupari_types::{Cut, Remittance};
 
     use super::*;
     use crate::MAX_PEER_MESSAGE_BYTES;
@@ -340,7 +385,7 @@ mod tests {
 
     /// Returns a history of highly compressed batches of `PAIR`, with these `payment_counts`.
     fn create_history(payment_counts: &[usize]) -> io::Result<MemoryHistory> {
-        let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30), PAIR);
+        let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30).with_legacy_headers(), PAIR);
         let (mut cut, mut history) = (Cut::new(&network.membership), MemoryHistory::default());
         let create_payment = |index: usize| {
             let remittance = Remittance::new(format!("{index:0200}"), "r".repeat(140));
@@ -350,10 +395,11 @@ mod tests {
         };
         for &payment_count in payment_counts {
             network.pay(&mut cut, payer, &vec![(payee, 1); payment_count]);
-            let Head { certified, signature } = Head::clone(cut.get_head(payer).unwrap());
-            let first_index = certified.header.first_sequence as usize;
+            let head = Head::clone(cut.get_head(payer).unwrap());
+            let first_index = head.header().first_sequence as usize;
             let payments = (first_index..).take(payment_count).map(create_payment).collect();
-            let batch = SentBatch { certified, signature, salt_seed: [0; 16], payments };
+            let batch =
+                SentBatch::new(head, [0; 16], payments, |payee| cut.get_totals(payer).get(payee));
             history
                 .append(Arc::new(HistoryEntry { time_ms: 0, body: HistoryBody::Sent(batch) }))?;
         }

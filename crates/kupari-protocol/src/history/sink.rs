@@ -24,15 +24,18 @@ impl HistorySink<'_> {
         }
     }
 
-    /// Adds `receipt` to the last entry if they can share their encoding, or else to a new one.
+    /// Adds each block of `receipt` to the last entry if they can share their encoding, or else to a new one.
     pub(crate) fn push_received(&mut self, time_ms: u64, receipt: &Receipt) {
         let Self::Collect(entries) = self else { return };
-        if let Some(last) = entries.last_mut().filter(|last| last.time_ms == time_ms)
-            && let HistoryBody::Received(group) = &mut last.body
-            && group.try_push(receipt)
-        {
-            return;
+        for block in receipt.clone().split_into_blocks() {
+            if let Some(last) = entries.last_mut().filter(|last| last.time_ms == time_ms)
+                && let HistoryBody::Received(group) = &mut last.body
+                && group.try_push(&block)
+            {
+                continue;
+            }
+            let body = HistoryBody::Received(ReceiptGroup::new(block));
+            entries.push(HistoryEntry { time_ms, body });
         }
-        self.push(time_ms, || HistoryBody::Received(ReceiptGroup::new(receipt.clone())));
     }
 }

@@ -207,10 +207,12 @@ impl BatchBuilder {
         if queue_indexes.is_empty() {
             return false;
         }
-        // A batch is certified as a whole, so the order within it has no effect.
-        queue_indexes.sort_unstable();
         let salt_seed = step.rng.random();
         let state = step.state();
+        // Each payee's row has consecutive sequence numbers. A batch is certified as a whole, so the
+        // order within it has no other effect.
+        queue_indexes
+            .sort_by_cached_key(|&index| (state.outbox().queue()[&index].request.payee, index));
         let payments =
             queue_indexes.iter().map(|queue_index| state.outbox().queue()[queue_index].as_ref());
         let (list, remittances) = split_payments(None, &salt_seed, payments);

@@ -14,6 +14,7 @@ use crate::state::{HistorySink, MemberState, QueueIndex};
 define_tagged_enum! {
     /// One change to the [`PaymentsState`](super::state::PaymentsState).
     #[derive(Clone, Debug)]
+    #[allow(clippy::large_enum_variant, reason = "a `Record` is as large as a receipt anyway")]
     pub(crate) enum PaymentsRecord {
         /// Queues payments whose ids are new. The leader's two states and its history share them.
         Accept(Vec<Arc<AcceptedPayment>>) = 1,

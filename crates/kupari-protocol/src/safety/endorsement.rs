@@ -7,9 +7,10 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
+use kupari_types::legacy::RemittanceLayout;
 use kupari_types::{
     AccountId, Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree,
-    RemittanceLayout, SignedHeader,
+    SignedHeader,
 };
 
 use super::Voter;

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SealView};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, ChainTip, CutEntry, Digest, Head, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS,
-    PaymentList,
+    Batch, ChainTip, Digest, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS, PaymentList, legacy,
 };
 
 use super::*;
@@ -29,7 +28,10 @@ struct Fixture {
 impl Fixture {
     /// The chain of `PAYER` has one certified skip.
     fn new() -> Self {
-        let network = TestNetwork::new(4, DEPOSIT);
+        Self::from_network(TestNetwork::new(4, DEPOSIT))
+    }
+
+    fn from_network(network: TestNetwork) -> Self {
         let mut cut = Cut::new(&network.membership);
         network.pay(&mut cut, PAYER, &[]);
         let view = LedgerView { height: HEIGHT, ..LedgerView::from_genesis(&network.membership) };
@@ -72,12 +74,12 @@ impl Fixture {
 
     fn get_tip(&self) -> ChainTip<'_> {
         let locks = self.locks[PAYER.index()].batches.iter().map(Arc::as_ref);
-        self.cut.get_tip(PAYER).append_checked(locks)
+        self.network.get_tip(&self.cut, PAYER).append_checked(locks)
     }
 
     /// Returns a batch that extends the locked chain with one payment per amount.
     fn create_payments(&self, amounts: &[u64]) -> Arc<Batch> {
-        let list = PaymentList::new(amounts.iter().map(|&amount| (MEMBER, amount)));
+        let list = self.network.create_list(amounts.iter().map(|&amount| (MEMBER, amount)));
         let header = self.get_tip().create_payment_header(&list, Digest::default()).unwrap();
         Arc::new(Batch::new(self.network.sign_batch(header).signed().clone(), list))
     }
@@ -156,8 +158,12 @@ fn child_of_an_unknown_or_conflicting_parent_waits() {
 
 #[test]
 fn window_bounds_headers_and_payments() {
-    for (batch_count, payment_count) in [(MAX_LOCKED_HEADERS, 1), (2, MAX_BATCH_PAYMENTS)] {
-        let mut fixture = Fixture::new();
+    for (batch_count, payment_count) in
+        [(MAX_LOCKED_HEADERS, MAX_BATCH_PAYMENTS / 8), (2, legacy::MAX_BATCH_PAYMENTS)]
+    {
+        let network =
+            TestNetwork { has_legacy_headers: batch_count == 2, ..TestNetwork::new(4, DEPOSIT) };
+        let mut fixture = Fixture::from_network(network);
         for _ in 0..batch_count {
             fixture.endorse(&fixture.create_payments(&vec![1; payment_count])).unwrap();
         }
@@ -209,7 +215,7 @@ fn sequence_number_of_a_released_lock_is_not_endorsed_again() {
 
 #[test]
 fn sequence_number_of_a_released_version_1_lock_is_not_endorsed_again() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::from_network(TestNetwork::new(4, DEPOSIT).with_legacy_headers());
     fixture.cut = Cut::new(&fixture.network.membership);
     let remove_session = |fixture: &Fixture, batch: Arc<Batch>| {
         let header = Header { session: None, ..batch.header().clone() };
@@ -268,10 +274,8 @@ fn sealed_generation_and_closed_account_are_refused() {
 fn next_generation_waits_for_the_block_that_ends_the_seal() {
     let mut fixture = Fixture::new();
     fixture.start_seal();
-    let (network, tip) = (&fixture.network, fixture.get_tip());
-    let header = tip.create_seal_header(1, HEIGHT + 1);
-    let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
-    fixture.cut.merge_entry(&CutEntry { head, totals: tip.totals().clone().into() });
+    let seal = fixture.network.create_seal(&fixture.get_tip(), 1, HEIGHT + 1);
+    fixture.cut.merge_entry(&seal);
     let skip = fixture.create_skip(0);
     assert_eq!(fixture.endorse(&skip), Err(Refusal::Behind));
     fixture.account_mut().seal = None;

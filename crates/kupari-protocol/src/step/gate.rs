@@ -22,6 +22,7 @@ use crate::state::Record;
 pub(crate) type CallId = u64;
 
 /// Something that must not happen before the records that precede it are committed.
+#[allow(clippy::large_enum_variant, reason = "a few wait at a time")]
 pub(crate) enum Action {
     Endorse { aggregator: AccountId, permit: EndorsementPermit },
     Sign(HeaderPermit),
@@ -30,6 +31,7 @@ pub(crate) enum Action {
 }
 
 /// The result of a released [`Action`].
+#[allow(clippy::large_enum_variant, reason = "it is consumed at once")]
 pub(crate) enum Released {
     Endorsement { aggregator: AccountId, root: Digest, endorsement: Endorsement },
     Header(SignedHeader),

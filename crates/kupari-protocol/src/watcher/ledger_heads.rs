@@ -104,7 +104,8 @@ impl LedgerHeads {
         let use_accepted_totals = |inflows: &mut [u128], payer| {
             let entry = self.get_entry(view, payer);
             let totals = entry.map_or(&empty_totals, |entry| &entry.totals);
-            for (inflow, (payee, total)) in inflows.iter_mut().zip(totals.iter()) {
+            for (inflow, payee) in inflows.iter_mut().zip(membership.registry.accounts()) {
+                let total = totals.get(payee);
                 *inflow =
                     *inflow - u128::from(cut.get_totals(payer).get(payee)) + u128::from(total);
             }

@@ -11,7 +11,9 @@ use kupari_protocol::message::{
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
-use kupari_types::{AccountId, Batch, Digest, MAX_LOCKED_HEADERS, MemberSet, PaymentList};
+use kupari_types::{
+    AccountId, Batch, Digest, MAX_LOCKED_HEADERS, MemberSet, PaymentList, PaymentProof,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -260,7 +262,9 @@ impl<R: Rng> Corrupter<'_, R> {
                 _ => {
                     for receipt in &mut page.receipts {
                         receipt.remittances = None;
-                        receipt.chunks.truncate(1);
+                        if let PaymentProof::Legacy(chunks) = &mut receipt.payments {
+                            chunks.truncate(1);
+                        }
                     }
                 }
             },

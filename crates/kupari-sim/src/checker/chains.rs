@@ -7,6 +7,7 @@ use kupari_types::crypto::Endorsement;
 use kupari_types::ledger::LedgerView;
 use kupari_types::{
     AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, Membership, MerkleTree,
+    PaymentList,
 };
 
 use crate::report::{Outcome, require, violation};
@@ -19,6 +20,8 @@ pub(crate) struct Chains {
     headers: Vec<BTreeMap<u64, Vec<Header>>>,
     /// By header digest: every batch seen, including those with wrong payments or signatures.
     batches: HashMap<Digest, Vec<Arc<Batch>>>,
+    /// By header digest: the payee and amount of each payment that a node has batched.
+    details: HashMap<Digest, Vec<(AccountId, u64)>>,
     /// By header digest: the head and totals after each certified header.
     entries: HashMap<Digest, CutEntry>,
     /// By payer and sequence number: the payee and the amount.
@@ -34,6 +37,7 @@ impl Chains {
             cut: Cut::new(membership),
             headers: vec![BTreeMap::new(); membership.registry.account_count()],
             batches: HashMap::new(),
+            details: HashMap::new(),
             entries: HashMap::new(),
             payments: vec![BTreeMap::new(); membership.registry.account_count()],
             sequences: HashMap::new(),
@@ -72,6 +76,39 @@ impl Chains {
                 variants.push(batch.clone());
             }
         }
+    }
+
+    /// Notes the `payments` of `header`, in sequence order. Its batch shows only their sums.
+    pub fn observe_details(
+        &mut self,
+        header: &Header,
+        payments: impl Iterator<Item = (AccountId, u64)>,
+    ) {
+        self.details.entry(header.compute_digest()).or_insert_with(|| payments.collect());
+    }
+
+    /// Returns the offset, payee and amount of each payment. A scripted payer's row counts as one.
+    fn list_payments(&self, batch: &Batch) -> Outcome<Vec<(u64, (AccountId, u64))>> {
+        if let Some(payments) = batch.payments().as_legacy() {
+            return Ok(payments
+                .iter()
+                .map(|it| (it.offset.into(), (it.payee, it.amount)))
+                .collect());
+        }
+        let Some(details) = self.details.get(batch.digest()) else {
+            let leaves = batch.payments().iter_leaves(std::iter::repeat(0));
+            return Ok(leaves
+                .map(|it| (it.first_offset.into(), (it.row.payee, it.row.amount)))
+                .collect());
+        };
+        require!(
+            details.is_sorted_by_key(|&(payee, _)| payee)
+                && PaymentList::new(details.iter().copied()) == *batch.payments(),
+            UncertifiedPayment,
+            "the rows of {:?} differ from {details:?}",
+            batch.header()
+        );
+        Ok((0..).zip(details.iter().copied()).collect())
     }
 
     /// Adds `header`, which a quorum has endorsed, and with it its ancestors.
@@ -123,7 +160,7 @@ impl Chains {
             self.add_batch(&batch, is_honest)?;
         }
         require!(
-            *cut.get_totals(payer) == *entry.totals,
+            cut.get_totals(payer).iter().eq(entry.totals.iter()),
             UncertifiedPayment,
             "wrong totals in {seal:?}"
         );
@@ -160,16 +197,14 @@ impl Chains {
     fn add_batch(&mut self, batch: &Batch, is_honest: bool) -> Outcome {
         let (header, payer) = (batch.header(), batch.header().payer);
         self.add_header(header);
-        for payment in batch.payments().iter() {
-            let (sequence, amount) =
-                (header.first_sequence + u64::from(payment.offset), payment.amount);
-            self.payments[payer.index()].insert(sequence, (payment.payee, amount));
+        for (offset, (payee, amount)) in self.list_payments(batch)? {
+            let sequence = header.first_sequence + offset;
+            self.payments[payer.index()].insert(sequence, (payee, amount));
             let earlier = self.sequences.entry((payer, amount)).or_default();
             require!(
                 !is_honest || earlier.is_empty(),
                 DuplicatePayment,
-                "payer {payer} paid {amount} to {} at sequence {earlier:?} and again at {sequence}",
-                payment.payee
+                "payer {payer} paid {amount} to {payee} at sequence {earlier:?} and again at {sequence}"
             );
             earlier.push(sequence);
         }

@@ -9,12 +9,17 @@ impl Simulation {
     /// counts, because one that a seal has omitted stays pending.
     pub fn check_batch_times(&mut self, host: HostId) -> Outcome {
         let (member, process) = (self.hosts[host].member, self.hosts[host].process.as_ref());
+        let node = &process.expect("it has just run").node;
+        for (header, requests) in node.iter_pending_batches() {
+            let payments = requests.map(|request| (request.payee, request.amount));
+            self.checker.chains.observe_details(header, payments);
+        }
         if !self.checker.is_honest(member) {
             return Ok(());
         }
         let true_ms = START_UNIX_MS + self.queue.now_ms();
         let tolerance_ms = self.config.get_clock_tolerance_ms();
-        for request in process.expect("it has just run").node.iter_batched_payments() {
+        for request in node.iter_pending_batches().flat_map(|(_, requests)| requests) {
             let (due_ms, expiry_ms) =
                 (request.options.process_after_ms, request.options.expires_at_ms);
             if due_ms.or(expiry_ms).is_some()

@@ -212,14 +212,12 @@ impl Simulation {
                 let earlier = self.groups[group].client.feed.received.get(payer);
                 let is_in_order =
                     earlier.is_none_or(|received| *sequence >= received.next_sequence);
-                let is_payer_honest = self.checker.is_honest(*payer);
                 let received = self.advance_feed(group, *payer, *sequence, *amount);
                 received.undetailed.extend(remittance.is_none().then_some((*sequence, *amount)));
-                // Only the payer can tell its payee that it has left out a receipt.
                 require!(
                     is_in_order
                         && received.omitted.pop() == Some((*sequence, *amount))
-                        && (received.omitted.is_empty() || !is_payer_honest),
+                        && received.omitted.is_empty(),
                     Feed,
                     "member {member} reported {event:?} after omitting {:?}",
                     received.omitted
@@ -230,21 +228,15 @@ impl Simulation {
                 let earlier = self.groups[group].client.feed.received.get(&range.counterparty);
                 let is_in_order =
                     earlier.is_none_or(|earlier| range.first_sequence >= earlier.next_sequence);
-                let is_payer_honest = self.checker.is_honest(range.counterparty);
                 let received =
                     self.advance_feed(group, range.counterparty, range.last_sequence, range.amount);
                 let omitted = std::mem::take(&mut received.omitted);
                 received.undetailed.extend(&omitted);
                 let sequences = range.first_sequence..=range.last_sequence;
                 let is_complete = omitted.iter().all(|(sequence, _)| sequences.contains(sequence));
-                // A payer that omits a receipt and then stops early looks like an honest one that
-                // only stops, so the range can follow the omitted payment.
-                let has_valid_bounds = match is_payer_honest {
-                    true => is_complete && is_in_order,
-                    false => is_complete || is_in_order && !sequences.is_empty(),
-                };
                 require!(
-                    has_valid_bounds
+                    is_complete
+                        && is_in_order
                         && omitted.iter().map(|(_, amount)| amount).sum::<u64>() == range.amount,
                     Feed,
                     "member {member} reported {range:?} for {omitted:?}"

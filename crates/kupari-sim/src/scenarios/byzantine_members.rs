@@ -3,7 +3,7 @@
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{AccountId, CutEntry, Head, Header, PaymentList, SignedHeader, Totals};
+use kupari_types::{AccountId, Head, Header, PaymentList, SignedHeader, Totals};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::Config;
@@ -132,8 +132,8 @@ fn closing_payers_certificate_that_only_the_ledger_saw_reaches_the_payees_feed()
     let bundle = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &ENDORSERS)?;
     let (certified, signature) =
         (simulation.get_certified_header(&bundle), bundle.batches[0].signed().signature);
-    let totals = simulation.checker.chains.cut().get_totals(BYZANTINE).clone().into();
-    let entries = vec![CutEntry { head: Head { certified, signature }.into(), totals }];
+    let tip = simulation.checker.chains.cut().get_tip(BYZANTINE);
+    let entries = vec![tip.into_entry(Head { certified, signature }.into())];
     simulation
         .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries, locks: vec![] });
     simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
@@ -183,8 +183,8 @@ fn sign_header(simulation: &Simulation, header: Header) -> SignedHeader {
 #[test]
 fn closing_payer_cannot_move_a_total_to_an_accomplice() -> Outcome {
     run_closing_attack(start_with_earlier_payment()?, AMOUNT, |simulation, hidden| {
-        let mut totals = Totals::new(&simulation.membership);
-        totals.add(ENDORSERS[0], 5 + AMOUNT).unwrap();
+        let payments = PaymentList::new([(ENDORSERS[0], 5 + AMOUNT)]);
+        let totals = Totals::default().with_payments(&payments).unwrap();
         sign_header(simulation, Header { totals_digest: totals.compute_digest(), ..hidden })
     })
 }

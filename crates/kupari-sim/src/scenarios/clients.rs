@@ -1,7 +1,7 @@
 //! What a member's clients see across failover, catch-up and restore.
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::api::{FundsPolicy, PaymentOptions};
+use kupari_protocol::api::{EventBody, FundsPolicy, PaymentOptions};
 use kupari_protocol::message::{Direction, FeedMessage, ReceiptPage, ReceiptQuery};
 use kupari_types::{AccountId, Head, Receipt};
 
@@ -52,7 +52,7 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
         simulation.reveal_certificate(&bundle, &endorsers)?;
         let (certified, batch) = (simulation.get_certified_header(&bundle), &bundle.batches[0]);
         let head = Head { certified, signature: batch.signed().signature };
-        receipts.push(Receipt::new(head, batch.payments(), MEMBER));
+        receipts.push(Receipt::new(head, batch, MEMBER).unwrap());
     }
     simulation.start_member(MEMBER)?;
     simulation.run_for(5_000)?;
@@ -64,9 +64,17 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
         PeerMessage::Feed(FeedMessage::ReceiptPage(page)),
     );
     simulation.run_for(5_000)?;
-    assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(BYZANTINE), 7);
+    // The second receipt shows that the first is missing, so it waits for the range of the first.
+    assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(BYZANTINE), 0);
     simulation.finish()?;
-    assert_eq!(simulation.report.counts["range missing"], 1);
+    let events = simulation.groups[MEMBER.index()].client.feed.events();
+    let ranges = events.iter().filter_map(|event| match event.body {
+        EventBody::Missing(range) => {
+            Some((range.first_sequence, range.last_sequence, range.amount))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ranges), [(1, 1, 5), (2, 2, 7)]);
     Ok(())
 }
 

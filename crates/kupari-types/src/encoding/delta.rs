@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{create_decode_error, decode, read_varint, write_varint};
+use super::{create_decode_error, decode, decode_varint, write_varint};
 
 /// The longest encoding of one value. It bounds what a few input bytes can expand to.
 const MAX_VALUE_BYTES: u64 = 1 << 16;
@@ -28,14 +28,7 @@ pub struct DeltaCodec {
 }
 
 fn read_count(reader: &mut impl Read, limit: u64) -> io::Result<usize> {
-    let mut bytes = [0; 3];
-    for byte in &mut bytes {
-        *byte = u8::deserialize_reader(reader)?;
-        if *byte < 0x80 {
-            break;
-        }
-    }
-    let count = read_varint(&mut &bytes[..]).filter(|&count| count <= limit);
+    let count = Some(decode_varint::<u64>(reader)?).filter(|&count| count <= limit);
     Ok(count.ok_or_else(|| create_decode_error("a delta count is out of range"))? as usize)
 }
 

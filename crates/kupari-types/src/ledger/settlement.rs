@@ -78,13 +78,14 @@ pub struct SettledPair {
 impl SettledPair {
     /// Returns the [`Settlement::pairs`] of `member`, from each payer's next sequence number and totals.
     pub fn list_from_chains(chains: &[(u64, Totals)], member: AccountId) -> Vec<Self> {
-        let create_pair = |(counterparty, sent): (AccountId, u64)| {
+        let create_pair = |counterparty: AccountId| {
+            let sent = chains[member.index()].1.get(counterparty);
             let chain = chains.get(counterparty.index());
             let (next_sequence, received) = chain
                 .map_or((0, 0), |(next_sequence, totals)| (*next_sequence, totals.get(member)));
             Self { next_sequence, received, sent }
         };
-        chains[member.index()].1.iter().map(create_pair).collect()
+        (0..=chains.len() as u32).map(AccountId).map(create_pair).collect()
     }
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use crate::crypto::{SecretKeys, Signer};
+use crate::legacy::SortedPayments;
 use crate::{
-    AccountId, Batch, Certificate, Currency, Cut, Digest, Domain, Genesis, Head, Header,
-    Membership, MerkleTree, Parameters, PaymentList,
+    AccountId, Batch, Certificate, ChainTip, Currency, Cut, CutEntry, Digest, Domain, Generation,
+    Genesis, Head, Header, Membership, MerkleTree, Parameters, PaymentList, Receipt, Remittance,
+    RemittanceSet,
 };
 
 /// A committee together with every secret key. The keys are predictable.
@@ -16,6 +18,8 @@ pub struct TestNetwork {
     pub keys: Vec<Arc<SecretKeys>>,
     /// The ledger's keys.
     pub ledger_keys: Arc<SecretKeys>,
+    /// Whether batches and seals have the format of earlier releases.
+    pub has_legacy_headers: bool,
 }
 
 impl TestNetwork {
@@ -50,7 +54,7 @@ impl TestNetwork {
             members: members.collect(),
         };
         let membership = Membership::from_verified_keys(genesis).expect("the genesis is valid");
-        Self { membership: Arc::new(membership), keys, ledger_keys }
+        Self { membership: Arc::new(membership), keys, ledger_keys, has_legacy_headers: false }
     }
 
     /// Returns a network with the same keys, whose genesis has [`Genesis::FORMAT_VERSION`].
@@ -65,6 +69,36 @@ impl TestNetwork {
         Self { membership: Arc::new(membership), ..self }
     }
 
+    /// Returns this network with headers in format 2.
+    pub fn with_legacy_headers(self) -> Self {
+        Self { has_legacy_headers: true, ..self }
+    }
+
+    /// Returns the tip of `payer` in `cut`, whose child has this network's format.
+    pub fn get_tip<'a>(&self, cut: &'a Cut, payer: AccountId) -> ChainTip<'a> {
+        let tip = cut.get_tip(payer);
+        if self.has_legacy_headers { tip.with_legacy_child() } else { tip }
+    }
+
+    /// Returns the ledger's entry that seals `tip`, and starts `generation` at `block_height`.
+    pub fn create_seal(
+        &self,
+        tip: &ChainTip<'_>,
+        generation: Generation,
+        block_height: u64,
+    ) -> CutEntry {
+        let sign_header = |header| Head::sign_seal(&self.membership, &*self.ledger_keys, header);
+        tip.create_seal_entry(generation, block_height, sign_header)
+    }
+
+    /// Returns the list of `(payee, amount)` pairs in this network's format.
+    pub fn create_list(&self, payments: impl IntoIterator<Item = (AccountId, u64)>) -> PaymentList {
+        match self.has_legacy_headers {
+            true => SortedPayments::new(payments).into(),
+            false => PaymentList::new(payments),
+        }
+    }
+
     /// Signs the batch of `payer` that follows `cut`: a skip if `payments` is empty.
     pub fn create_batch(
         &self,
@@ -72,12 +106,40 @@ impl TestNetwork {
         payer: AccountId,
         payments: &[(AccountId, u64)],
     ) -> Batch {
-        let list = PaymentList::new(payments.iter().copied());
+        let list = self.create_list(payments.iter().copied());
+        let tip = self.get_tip(cut, payer);
         let header = match payments {
-            [] => cut.create_skip_header(payer, 0, [0; 16]),
-            _ => cut.create_payment_header(payer, &list, Digest::default()).expect("valid totals"),
+            [] => tip.create_skip_header(0, [0; 16]),
+            _ => tip.create_payment_header(&list, Digest::default()).expect("valid totals"),
         };
         Batch::new(header.sign(&self.membership, self.keys[payer.index()].as_ref()), list)
+    }
+
+    /// Extends the opened chain of `payer` in `cut` by a certified batch with ids and texts, and returns
+    /// the receipt of each payee.
+    pub fn pay_with_receipts(
+        &self,
+        cut: &mut Cut,
+        payer: AccountId,
+        payments: &[(AccountId, u64, Remittance)],
+    ) -> Vec<Receipt> {
+        let list = PaymentList::new(payments.iter().map(|&(payee, amount, _)| (payee, amount)));
+        let details = payments.iter().map(|(payee, amount, texts)| (*payee, *amount, texts));
+        let remittances = RemittanceSet::new(&[0; 16], details);
+        let header = cut.create_payment_header(payer, &list, remittances.root());
+        let batch =
+            Batch::new(self.sign_batch(header.expect("valid totals")).signed().clone(), list);
+        let head = self.certify(&batch, &self.list_quorum());
+        cut.apply_batch(&batch, head.clone());
+        let create_receipt = |(payee, proof)| {
+            let receipt = Receipt::new(Head::clone(&head), &batch, payee).expect("a valid batch");
+            Receipt { remittances: Some(proof), ..receipt }
+        };
+        remittances.into_proofs().map(create_receipt).collect()
+    }
+
+    fn list_quorum(&self) -> Vec<AccountId> {
+        self.membership.registry.accounts().take(self.membership.committee.quorum_size()).collect()
     }
 
     /// Signs a `header` without payments.
@@ -107,13 +169,7 @@ impl TestNetwork {
             self.pay(cut, payer, &[]);
         }
         let batch = self.create_batch(cut, payer, payments);
-        let quorum: Vec<_> = self
-            .membership
-            .committee
-            .members()
-            .take(self.membership.committee.quorum_size())
-            .collect();
-        cut.apply_batch(&batch, self.certify(&batch, &quorum));
+        cut.apply_batch(&batch, self.certify(&batch, &self.list_quorum()));
         batch
     }
 }

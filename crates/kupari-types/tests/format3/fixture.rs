@@ -1,87 +1,150 @@
 //! Builds chains, batches and proofs.
 
-use kupari_types::format3::*;
+use std::sync::{Arc, LazyLock};
+
+use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{AccountId, Cut, Digest, Remittance};
+use kupari_types::*;
 
 pub const PAYER: AccountId = AccountId(1);
 pub const NETWORK_ID: Digest = Digest([7; 32]);
-pub const SKIP: Content = Content::Skip { sequence_count: 9, nonce: *b"0123456789abcdef" };
-pub const LIMITS: Limits = Limits {
-    withdrawal_payee: AccountId(4),
-    max_account_id: AccountId(100_000),
-    max_row_count: u32::MAX,
-    max_payee_count: u32::MAX,
-};
+pub const NONCE: [u8; 16] = *b"0123456789abcdef";
+const BLOCK_HEIGHT: u64 = 20;
+const MAX_PAYEE: usize = 100_000;
 
-pub fn extend_tip(tip: &Tip, content: Content) -> Tip {
-    tip.derive_child(content, 20, &LIMITS).unwrap()
+pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 1_000));
+
+/// The chain of `PAYER`.
+#[derive(Clone)]
+pub struct TestChain(pub Cut);
+
+impl TestChain {
+    /// Returns an empty chain in a network with `MAX_PAYEE` accounts.
+    pub fn new() -> Self {
+        let chains = vec![(None::<Head>, NETWORK_ID, Totals::default()); 2];
+        Self(decode(&encode(&(chains, vec![0_u128; MAX_PAYEE + 1]))).unwrap())
+    }
+
+    pub fn open_session() -> Self {
+        let mut chain = Self::new();
+        chain.append_skip();
+        chain
+    }
+
+    /// Returns a chain of two headers in format 2.
+    pub fn from_old_format() -> Self {
+        let network = TestNetwork::new(4, 1_000).with_legacy_headers();
+        let mut cut = Cut::new(&network.membership);
+        network.pay(&mut cut, PAYER, &[(AccountId(2), 30), (AccountId(4), 5)]);
+        Self(cut)
+    }
+
+    pub fn get_tip(&self) -> ChainTip<'_> {
+        self.0.get_tip(PAYER)
+    }
+
+    pub fn get_entry(&self) -> CutEntry {
+        self.0.get_entry(PAYER).unwrap()
+    }
+
+    pub fn get_header(&self) -> Header {
+        self.get_entry().head.header().clone()
+    }
+
+    pub fn create_rows_batch(&self, rows: &[Row], details_root: Digest) -> Option<Batch> {
+        let payments = PaymentList::from_rows(rows.to_vec());
+        Some(create_batch(self.get_tip().create_payment_header(&payments, details_root)?, payments))
+    }
+
+    pub fn append_batch(&mut self, batch: &Batch) -> Header {
+        assert_eq!(self.0.check_extension(batch), Ok(()));
+        let head = NETWORK.certify(batch, &[0, 1, 2].map(AccountId));
+        self.0.apply_batch(batch, head);
+        self.get_header()
+    }
+
+    pub fn append_rows(&mut self, rows: &[Row]) -> Header {
+        self.append_batch(&self.create_rows_batch(rows, NETWORK_ID).unwrap())
+    }
+
+    pub fn append_skip(&mut self) -> Header {
+        let header = self.get_tip().create_skip_header(9, NONCE);
+        self.append_batch(&create_batch(header, PaymentList::default()))
+    }
+
+    pub fn append_empty(&mut self) -> Header {
+        self.append_batch(&create_batch(
+            self.get_tip().create_empty_header(),
+            PaymentList::default(),
+        ))
+    }
+
+    pub fn append_seal(&mut self, generation: Generation) -> Header {
+        let entry = NETWORK.create_seal(&self.get_tip(), generation, BLOCK_HEIGHT);
+        assert!(self.0.merge_entry(&entry));
+        self.get_header()
+    }
+
+    /// Appends a batch without checking that `details` match `rows`, as a Byzantine payer can.
+    pub fn append_details(&mut self, rows: &[Row], details: &[Vec<Detail>]) -> TestBatch {
+        let seeded = details.iter().map(|payments| ([3; 16], payments.clone())).collect();
+        let (tree, proofs) = DetailsProof::create_all(seeded, &create_failed_ids());
+        let batch = self.create_rows_batch(rows, tree.root()).unwrap();
+        let (header, head) = (self.append_batch(&batch), self.get_entry().head);
+        let receipts = rows.iter().zip(proofs).map(|(row, proof)| {
+            let receipt = Receipt::new(Head::clone(&head), &batch, row.payee).unwrap();
+            Receipt { remittances: Some(RemittanceProof::Row(proof)), ..receipt }
+        });
+        TestBatch {
+            header,
+            failed_ids_path: tree.create_proof(details.len()),
+            receipts: receipts.collect(),
+        }
+    }
+
+    pub fn append_sample(&mut self) -> TestBatch {
+        let rows = [create_row(2, 5, 15), create_row(4, 1, 8), create_row(70_000, 2, 30)];
+        self.append_details(&rows, &[&[1, 2, 3, 4, 5][..], &[8], &[10, 20]].map(create_details))
+    }
 }
 
-pub fn open_session() -> Tip {
-    extend_tip(&Tip::new(PAYER, NETWORK_ID), SKIP)
+pub struct TestBatch {
+    pub header: Header,
+    pub failed_ids_path: MerkleProof,
+    /// One for each row.
+    pub receipts: Vec<Receipt>,
 }
 
-pub fn create_old_format_cut() -> (TestNetwork, Cut) {
-    let network = TestNetwork::new(4, 1_000);
-    let mut cut = Cut::new(&network.membership);
-    network.pay(&mut cut, AccountId(1), &[(AccountId(2), 30), (AccountId(4), 5)]);
-    (network, cut)
+pub fn create_batch(header: Header, payments: PaymentList) -> Batch {
+    let header = Header { block_height: BLOCK_HEIGHT, ..header };
+    Batch::new(NETWORK.sign_batch(header).signed().clone(), payments)
+}
+
+pub fn verify_receipt(receipt: &Receipt) -> Result<(), ReceiptError> {
+    receipt.verify(&mut CertificateVerifier::new(Arc::clone(&NETWORK.membership), 1))
+}
+
+pub fn get_details(receipt: &mut Receipt) -> &mut DetailsProof {
+    let Some(RemittanceProof::Row(details)) = &mut receipt.remittances else {
+        panic!("no details")
+    };
+    details
 }
 
 pub fn create_row(payee: u32, payment_count: u32, amount: u64) -> Row {
     Row { payee: AccountId(payee), payment_count, amount }
 }
 
-pub fn create_details(amounts: &[u64]) -> RowDetails {
+pub fn create_details(amounts: &[u64]) -> Vec<Detail> {
     let create_detail = |&amount: &u64| {
         let texts = ["réf", "", "invoice", "", ""].map(String::from);
         Detail { amount, remittance: Remittance::from_texts(format!("id-{amount}"), texts) }
     };
-    RowDetails { seed: [3; 16], payments: amounts.iter().map(create_detail).collect() }
+    amounts.iter().map(create_detail).collect()
 }
 
 pub fn create_failed_ids() -> FailedIds {
     use FailureReason::*;
     let entries = vec![("a".into(), Cancelled), ("b".into(), Expired), ("c".into(), Refused)];
     FailedIds { salt: [5; 16], entries }
-}
-
-pub struct TestBatch {
-    pub tip: Tip,
-    pub header: Header,
-    pub failed_ids_path: kupari_types::MerkleProof,
-    /// One proof per payment, in row order.
-    pub proofs: Vec<PaymentProof>,
-}
-
-/// Builds a batch without checking that `details` match `rows`, as a Byzantine payer can.
-pub fn create_batch(parent: &Tip, rows: &[Row], details: &[RowDetails]) -> TestBatch {
-    let trees: Vec<_> = details.iter().map(|row| row.build_tree().unwrap()).collect();
-    let digests: Vec<_> = trees.iter().map(|tree| tree.root().digest).collect();
-    let details_tree = build_details_tree(&digests, &create_failed_ids()).unwrap();
-    let tip = extend_tip(parent, Content::Rows { rows, details_root: details_tree.root() });
-    let header = tip.header().unwrap().clone();
-    let leaves = parent.derive_row_leaves(rows, &LIMITS).unwrap();
-    let rows_tree = build_rows_tree(&leaves).unwrap();
-    let mut proofs = Vec::new();
-    for (row_index, &leaf) in leaves.iter().enumerate() {
-        let row_path = rows_tree.create_proof(row_index);
-        let row = RowProof { leaf, row_path, details_path: details_tree.create_proof(row_index) };
-        for (detail, index) in details[row_index].payments.iter().zip(0..) {
-            proofs.push(PaymentProof {
-                row: row.clone(),
-                salt: details[row_index].derive_salt(index),
-                sequence: header.first_sequence + u64::from(leaf.first_offset + index),
-                detail: detail.clone(),
-                siblings: trees[row_index].list_siblings(index),
-            });
-        }
-    }
-    TestBatch { tip, header, failed_ids_path: details_tree.create_proof(details.len()), proofs }
-}
-
-pub fn create_sample_batch(parent: &Tip) -> TestBatch {
-    let rows = [create_row(2, 5, 15), create_row(4, 1, 8), create_row(70_000, 2, 30)];
-    create_batch(parent, &rows, &[&[1, 2, 3, 4, 5][..], &[8], &[10, 20]].map(create_details))
 }

@@ -1,48 +1,45 @@
 //! Compares the encodings with those of the independent `scripts/create-format-3-vectors.py`.
 
-use kupari_types::AccountId;
 use kupari_types::encoding::encode;
-use kupari_types::format3::*;
+use kupari_types::{AccountId, AncestorTree, PaymentList, Totals};
 
 use crate::fixture::*;
 
 #[test]
 fn encodings_match_the_golden_vectors() {
-    let skip = open_session();
-    let batch = create_sample_batch(&skip);
-    let empty = extend_tip(&batch.tip, Content::Empty);
-    let no_rows = create_batch(&empty, &[], &[]).tip;
+    let mut chain = TestChain::new();
+    let skip = chain.append_skip();
+    let batch = chain.append_sample();
+    let empty = chain.append_empty();
+    let no_rows = chain.append_details(&[], &[]).header;
     let rows: Vec<_> = (0..300).map(|index| create_row(2 * index, 1, (index + 1).into())).collect();
-    let many_rows = extend_tip(&no_rows, Content::Rows { rows: &rows, details_root: NETWORK_ID });
-    let seal = extend_tip(&many_rows, Content::Seal { generation: 1 });
-    let second_seal = extend_tip(&seal, Content::Seal { generation: 2 });
+    let many_rows = chain.append_rows(&rows);
     let mut ancestors = AncestorTree::default();
-    for tip in [&skip, &batch.tip, &empty, &no_rows, &many_rows] {
-        ancestors.append_leaf(tip.header().unwrap().compute_digest());
+    for header in [&skip, &batch.header, &empty, &no_rows, &many_rows] {
+        ancestors.append_leaf(header.compute_digest());
     }
-    let (_, cut) = create_old_format_cut();
-    let old_tip = Tip::from_old_format(&cut.get_tip(AccountId(1)));
-    let encode_header = |tip: &Tip| encode(tip.header().unwrap());
+    let mut old_chain = TestChain::from_old_format();
     let encode_totals_root = |pair_count: u32| {
-        let pairs: Vec<_> = (0..pair_count).map(|payee| (AccountId(payee << 25), 1)).collect();
-        encode(&TotalsTrie::default().with_pairs(&pairs).unwrap().root())
+        let payments = PaymentList::new((0..pair_count).map(|payee| (AccountId(payee << 25), 1)));
+        encode(&Totals::default().with_payments(&payments).unwrap().compute_digest())
     };
+    let receipt = batch.receipts[0].select_payments(|_| true).remove(2);
     let vectors = [
-        ("skip", encode_header(&skip)),
-        ("rows", encode_header(&batch.tip)),
-        ("empty", encode_header(&empty)),
-        ("no_rows", encode_header(&no_rows)),
-        ("many_rows", encode_header(&many_rows)),
-        ("seal", encode_header(&seal)),
-        ("second_seal", encode_header(&second_seal)),
-        ("skip_after_seal", encode_header(&extend_tip(&second_seal, SKIP))),
-        ("payment_proof", encode(&batch.proofs[2])),
+        ("skip", encode(&skip)),
+        ("rows", encode(&batch.header)),
+        ("empty", encode(&empty)),
+        ("no_rows", encode(&no_rows)),
+        ("many_rows", encode(&many_rows)),
+        ("seal", encode(&chain.append_seal(1))),
+        ("second_seal", encode(&chain.append_seal(2))),
+        ("skip_after_seal", encode(&chain.append_skip())),
+        ("payment_proof", encode(&(receipt.payments, receipt.remittances))),
         ("ancestor_proof", encode(&ancestors.create_proof(1, 5).unwrap())),
         ("failed_ids", encode(&create_failed_ids())),
         ("totals_root_64", encode_totals_root(64)),
         ("totals_root_65", encode_totals_root(65)),
-        ("old_parent_digest", encode(cut.get_head_digest(AccountId(1)))),
-        ("skip_after_old_parent", encode_header(&extend_tip(&old_tip, SKIP))),
+        ("old_parent_digest", encode(old_chain.0.get_head_digest(PAYER))),
+        ("skip_after_old_parent", encode(&old_chain.append_skip())),
     ];
     let expected: Vec<_> =
         include_str!("../../../../fixtures/format-3/vectors.txt").lines().collect();

@@ -8,7 +8,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::fixture::{PAYEE, PAYER, create_network, create_opened_cut, create_verifier};
+use crate::fixture::{
+    PAYEE, PAYER, create_both_networks, create_network, create_opened_cut, create_verifier,
+};
 
 const DEPOSIT: u64 = 10;
 const MEMBER_COUNT: u32 = 5;
@@ -68,34 +70,37 @@ fn merge_is_a_semilattice_that_preserves_solvency_and_funds() {
 
 #[test]
 fn entry_with_modified_totals_or_head_is_rejected() {
-    let network = create_network();
-    let mut cut = create_opened_cut(&network);
-    network.pay(&mut cut, PAYER, &[(PAYEE, 5)]);
-    let entry = cut.get_entry(PAYER).unwrap();
-    let verify = |modify: &dyn Fn(&mut Head, &mut Totals)| {
-        let CutEntry { mut head, mut totals } = entry.clone();
-        modify(Arc::make_mut(&mut head), Arc::make_mut(&mut totals));
-        CutEntry { head, totals }.verify(&network.membership, &mut create_verifier(&network))
-    };
-    let invalid_head = |error| Err(CutError::InvalidHead(PAYER, error));
-    assert_eq!(verify(&|_, _| ()), Ok(()));
-    assert_eq!(
-        verify(&|head, _| head.certified.header.payer = AccountId(4)),
-        Err(CutError::UnknownPayer(AccountId(4)))
-    );
-    let redirect_payment = |_: &mut Head, totals: &mut Totals| {
-        *totals = Totals::new(&network.membership);
-        totals.add(AccountId(1), 5).unwrap();
-    };
-    assert_eq!(verify(&redirect_payment), Err(CutError::InvalidTotals(PAYER)));
-    assert_eq!(
-        verify(&|head, _| head.certified.header.index += 1),
-        invalid_head(CertificateError::NotInBundle)
-    );
-    assert_eq!(
-        verify(&|head, _| head.signature.0[0] ^= 1),
-        invalid_head(CertificateError::InvalidPayerSignature)
-    );
+    for network in create_both_networks() {
+        let mut cut = create_opened_cut(&network);
+        network.pay(&mut cut, PAYER, &[(PAYEE, 5)]);
+        let entry = cut.get_entry(PAYER).unwrap();
+        let verify = |modify: &dyn Fn(&mut Head, &mut Totals)| {
+            let CutEntry { mut head, mut totals, peaks } = entry.clone();
+            modify(Arc::make_mut(&mut head), Arc::make_mut(&mut totals));
+            CutEntry { head, totals, peaks }
+                .verify(&network.membership, &mut create_verifier(&network))
+        };
+        let invalid_head = |error| Err(CutError::InvalidHead(PAYER, error));
+        assert_eq!(verify(&|_, _| ()), Ok(()));
+        assert_eq!(
+            verify(&|head, _| head.certified.header.payer = AccountId(4)),
+            Err(CutError::UnknownPayer(AccountId(4)))
+        );
+        let redirect_payment = |_: &mut Head, totals: &mut Totals| {
+            let mut other = create_opened_cut(&network);
+            network.pay(&mut other, PAYER, &[(AccountId(1), 5)]);
+            *totals = other.get_totals(PAYER).clone();
+        };
+        assert_eq!(verify(&redirect_payment), Err(CutError::InvalidTotals(PAYER)));
+        assert_eq!(
+            verify(&|head, _| head.certified.header.index += 1),
+            invalid_head(CertificateError::NotInBundle)
+        );
+        assert_eq!(
+            verify(&|head, _| head.signature.0[0] ^= 1),
+            invalid_head(CertificateError::InvalidPayerSignature)
+        );
+    }
 }
 
 #[test]

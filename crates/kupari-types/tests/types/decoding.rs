@@ -3,14 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{FraudProof, LedgerView, Transaction};
+use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing;
 use kupari_types::{
-    Batch, CompactBatch, CutEntry, MAX_BATCH_PAYMENTS, MAX_MEMBER_COUNT, MemberSet, PaymentList,
-    Receipt, Totals,
+    Batch, CompactBatch, CutEntry, MAX_MEMBER_COUNT, MemberSet, PaymentList, PaymentProof, Receipt,
+    Totals,
 };
 
 use crate::fixture::{
-    PAYEE, PAYER, create_network, create_opened_cut, create_receipt, create_verifier,
+    PAYEE, PAYER, create_both_networks, create_network, create_opened_cut, create_receipt,
+    create_verifier,
 };
 
 /// Fuzzes `value`, and asserts that `check` saw enough mutations to mean something.
@@ -21,34 +23,39 @@ fn fuzz_decoder<T: BorshSerialize + BorshDeserialize>(value: &T, check: impl FnM
 
 #[test]
 fn fuzz_batch() {
-    let network = create_network();
-    let cut = create_opened_cut(&network);
-    fuzz_decoder(&create_receipt(&network).0, |batch: Batch| {
-        batch.payments().select_chunks(PAYEE);
-        let is_extension = cut.check_extension(&batch).is_ok();
-        assert!(!(is_extension && Batch::verify_signatures(&network.membership, [&batch])));
-    });
+    for network in create_both_networks() {
+        let cut = create_opened_cut(&network);
+        fuzz_decoder(&create_receipt(&network).0, |batch: Batch| {
+            PaymentProof::from_batch(&batch, PAYEE);
+            let is_extension = cut.check_extension(&batch).is_ok();
+            assert!(!(is_extension && Batch::verify_signatures(&network.membership, [&batch])));
+        });
+    }
 }
 
 #[test]
 fn fuzz_receipt() {
-    let network = create_network();
-    let mut verifier = create_verifier(&network);
-    fuzz_decoder(&create_receipt(&network).1, |receipt: Receipt| {
-        let amounts = receipt.iter_transfers().map(|transfer| u128::from(transfer.amount));
-        assert_eq!(amounts.sum::<u128>(), receipt.compute_amount());
-        assert!(receipt.verify(&mut verifier).is_err());
-    });
+    for network in create_both_networks() {
+        let mut verifier = create_verifier(&network);
+        fuzz_decoder(&create_receipt(&network).1, |receipt: Receipt| {
+            let amounts = receipt.iter_transfers().map(|transfer| u128::from(transfer.amount));
+            let amount = receipt.compute_amount();
+            assert!(amounts.sum::<u128>() == amount || receipt.has_only_sum());
+            _ = (receipt.get_sequences(), receipt.get_total_before());
+            assert!(receipt.verify(&mut verifier).is_err());
+        });
+    }
 }
 
 #[test]
 fn fuzz_cut_entry() {
-    let network = create_network();
-    let (mut cut, mut verifier) = (create_opened_cut(&network), create_verifier(&network));
-    network.pay(&mut cut, PAYER, &[(PAYEE, 300)]);
-    fuzz_decoder(&cut.get_entry(PAYER).unwrap(), |entry: CutEntry| {
-        assert!(entry.verify(&network.membership, &mut verifier).is_err());
-    });
+    for network in create_both_networks() {
+        let (mut cut, mut verifier) = (create_opened_cut(&network), create_verifier(&network));
+        network.pay(&mut cut, PAYER, &[(PAYEE, 300)]);
+        fuzz_decoder(&cut.get_entry(PAYER).unwrap(), |entry: CutEntry| {
+            assert!(entry.verify(&network.membership, &mut verifier).is_err());
+        });
+    }
 }
 
 #[test]
@@ -68,13 +75,14 @@ fn fuzz_ledger_types() {
 
 #[test]
 fn fuzz_compact_batch() {
-    let network = create_network();
-    let cut = create_opened_cut(&network);
-    fuzz_decoder(&CompactBatch::new(&create_receipt(&network).0), |compact| {
-        if network.membership.registry.contains(compact.payer()) {
-            let _ = cut.check_extension(&compact.expand(&cut));
-        }
-    });
+    for network in create_both_networks() {
+        let cut = create_opened_cut(&network);
+        fuzz_decoder(&CompactBatch::new(&create_receipt(&network).0), |compact| {
+            if network.membership.registry.contains(compact.payer()) {
+                let _ = cut.check_extension(&compact.expand(&cut));
+            }
+        });
+    }
 }
 
 #[test]

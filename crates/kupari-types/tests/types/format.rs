@@ -1,17 +1,20 @@
 //! Golden values of the signed formats. Stored signatures cover them, so they never change.
 
-use kupari_types::RemittanceLayout::{self, Indexed, Sorted};
 use kupari_types::encoding::{decode, encode};
+use kupari_types::legacy::RemittanceLayout::{self, Indexed, Sorted};
 use kupari_types::{Batch, Cut, Header, ReceiptGroup};
 use sha2::{Digest, Sha256};
 
-use crate::fixture::{PAYER, QUORUM, create_network, create_receipt_after, create_verifier};
+use crate::fixture::{PAYER, QUORUM, create_legacy_network, create_receipt_after, create_verifier};
 
 /// Describes a chain whose first skip has `session`.
 fn describe_formats(session: Option<u64>, layout: RemittanceLayout) -> String {
-    let network = create_network();
+    let network = create_legacy_network();
     let mut cut = Cut::new(&network.membership);
-    let skip = network.sign_batch(Header { session, ..cut.create_skip_header(PAYER, 0, [0; 16]) });
+    let skip = network.sign_batch(Header {
+        session,
+        ..network.get_tip(&cut, PAYER).create_skip_header(0, [0; 16])
+    });
     assert_eq!(cut.check_extension(&skip), Ok(()));
     cut.apply_batch(&skip, network.certify(&skip, &QUORUM));
     let (batch, receipt) = create_receipt_after(&network, &cut, layout);

@@ -1,8 +1,8 @@
 //! What the current genesis version requires and forbids.
 
 use kupari_types::GenesisError::*;
-use kupari_types::RemittanceLayout::{Indexed, Sorted};
 use kupari_types::crypto::SecretKeys;
+use kupari_types::legacy::RemittanceLayout::{Indexed, Sorted};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Batch, CertificateError, Cut, Genesis, Header, Membership};
 
@@ -58,7 +58,7 @@ fn bond_below_the_minimum_is_invalid_even_with_the_issuer_signature() {
 #[test]
 fn legacy_header_formats_verify_only_in_a_legacy_network() {
     for (network, is_legacy) in
-        [(create_network(), true), (create_network().with_current_genesis(), false)]
+        [(create_legacy_network(), true), (create_legacy_network().with_current_genesis(), false)]
     {
         let check_batch = |batch: &Batch, is_allowed: bool| {
             assert_eq!(batch.signed().verify(&network.membership), is_allowed);
@@ -75,7 +75,8 @@ fn legacy_header_formats_verify_only_in_a_legacy_network() {
             check_batch(&batch, is_allowed);
             assert_eq!(receipt.verify(&mut create_verifier(&network)).is_ok(), is_allowed);
         }
-        let skip = Cut::new(&network.membership).create_skip_header(PAYER, 0, [0; 16]);
+        let skip =
+            network.get_tip(&Cut::new(&network.membership), PAYER).create_skip_header(0, [0; 16]);
         check_batch(&network.sign_batch(Header { session: None, ..skip }), is_legacy);
     }
 }

@@ -1,24 +1,33 @@
-//! Receipts prove what was paid and nothing else.
+//! Receipts of format 2 prove what was paid and nothing else.
 
 use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
+use kupari_types::legacy::{
+    GroupProof, PaymentChunk, RemittanceGroup, RemittanceLayout, SortedPayments,
+};
 use kupari_types::{
-    AccountId, CertificateError, HeaderBody, MerkleTree, PaymentList, Receipt, ReceiptError,
-    Remittance, RemittanceGroup, RemittanceLayout, RemittanceProof,
+    AccountId, CertificateError, HeaderBody, MerkleTree, PaymentProof, Receipt, ReceiptError,
+    Remittance, RemittanceProof,
 };
 
-use crate::fixture::{create_network, create_receipt, create_verifier};
+use crate::fixture::{create_legacy_network, create_receipt, create_verifier};
 
 type Modification = fn(&mut Receipt);
 
 fn get_group(receipt: &mut Receipt) -> &mut RemittanceGroup {
-    &mut receipt.remittances.as_mut().unwrap().group
+    let Some(RemittanceProof::Legacy(proof)) = &mut receipt.remittances else { panic!("no group") };
+    &mut proof.group
+}
+
+fn get_chunks(receipt: &mut Receipt) -> &mut Vec<PaymentChunk> {
+    let PaymentProof::Legacy(chunks) = &mut receipt.payments else { panic!("no chunks") };
+    chunks
 }
 
 #[test]
 fn receipt_lists_the_payees_transfers_in_sequence_order() {
-    let network = create_network();
+    let network = create_legacy_network();
     let (_, receipt) = create_receipt(&network);
     assert_eq!(receipt.verify(&mut create_verifier(&network)), Ok(()));
     let actual: Vec<_> = receipt
@@ -56,22 +65,28 @@ fn each_modified_field_is_rejected() {
         ),
         (|receipt| receipt.certified.header.body = HeaderBody::Skip { nonce: [0; 16] }, Empty),
         (|receipt| receipt.payee = AccountId(0), Empty),
-        (|receipt| receipt.chunks.clear(), Empty),
+        (|receipt| get_chunks(receipt).clear(), Empty),
         (
-            |receipt| receipt.chunks[0].payments = PaymentList::new([(receipt.payee, 9)]),
+            |receipt| get_chunks(receipt)[0].payments = SortedPayments::new([(receipt.payee, 9)]),
             InvalidPayments,
         ),
-        (|receipt| receipt.chunks.swap(0, 1), InvalidPayments),
-        (|receipt| receipt.chunks.insert(0, receipt.chunks[0].clone()), InvalidPayments),
-        (|receipt| drop(receipt.chunks.remove(1)), InvalidPayments),
-        (|receipt| drop(receipt.chunks.remove(0)), InvalidRemittances),
+        (|receipt| get_chunks(receipt).swap(0, 1), InvalidPayments),
+        (
+            |receipt| {
+                let chunks = get_chunks(receipt);
+                chunks.insert(0, chunks[0].clone())
+            },
+            InvalidPayments,
+        ),
+        (|receipt| drop(get_chunks(receipt).remove(1)), InvalidPayments),
+        (|receipt| drop(get_chunks(receipt).remove(0)), InvalidRemittances),
         (|receipt| receipt.payee = AccountId(1), InvalidRemittances),
         (|receipt| get_group(receipt).salt[0] ^= 1, InvalidRemittances),
         (|receipt| get_group(receipt).remittances.swap(0, 1), InvalidRemittances),
         (|receipt| get_group(receipt).remittances[0].id.push('x'), InvalidRemittances),
         (|receipt| get_group(receipt).remittances[0].reference.clear(), InvalidRemittances),
     ];
-    let network = create_network();
+    let network = create_legacy_network();
     let (_, receipt) = create_receipt(&network);
     let mut verifier = create_verifier(&network);
     assert_eq!(receipt.verify(&mut verifier), Ok(()));
@@ -84,7 +99,7 @@ fn each_modified_field_is_rejected() {
 
 #[test]
 fn every_byte_of_a_receipt_is_authenticated() {
-    let network = create_network();
+    let network = create_legacy_network();
     let bytes = encode(&create_receipt(&network).1);
     let mut verifier = create_verifier(&network);
     for index in 0..bytes.len() {
@@ -96,16 +111,17 @@ fn every_byte_of_a_receipt_is_authenticated() {
     }
 }
 
-/// The tree has two leaves for the payee, each with 32 remittances for its 64 payments.
+/// The tree has two leaves for the payee, each with 32 remittances for its 64 payments. In the sorted
+/// layout, only the first chunk shows which leaf is the payee's.
 #[test]
 fn indexed_layout_admits_one_leaf_and_one_range_of_chunks() {
-    let (_, mut receipt) = create_receipt(&create_network());
-    let chunks = PaymentList::new([(receipt.payee, 1); 64]).select_chunks(receipt.payee);
+    let (_, mut receipt) = create_receipt(&create_legacy_network());
+    let chunks = SortedPayments::new([(receipt.payee, 1); 64]).select_chunks(receipt.payee);
     let groups = ["88", "99"].map(|id| RemittanceGroup {
         salt: [0; 16],
         remittances: vec![Remittance::new(id.to_owned(), String::new()); 32],
     });
-    for (layout, expected_count) in [(RemittanceLayout::Sorted, 4), (RemittanceLayout::Indexed, 1)]
+    for (layout, expected_count) in [(RemittanceLayout::Sorted, 3), (RemittanceLayout::Indexed, 1)]
     {
         let leaves = groups.iter().map(|group| layout.hash_group(receipt.payee, 0, group));
         let tree = MerkleTree::new(leaves.collect());
@@ -114,11 +130,34 @@ fn indexed_layout_admits_one_leaf_and_one_range_of_chunks() {
             HeaderBody::Payments { payments_root, remittance_root, layout };
         let mut match_count = 0;
         for (leaf_index, chunk_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-            receipt.chunks = vec![chunks[chunk_index].clone()];
+            *get_chunks(&mut receipt) = vec![chunks[chunk_index].clone()];
             let (group, proof) = (groups[leaf_index].clone(), tree.create_proof(leaf_index));
-            match_count +=
-                usize::from(receipt.matches_remittances(&RemittanceProof { group, proof }));
+            match_count += usize::from(
+                receipt.matches_remittances(&RemittanceProof::Legacy(GroupProof { group, proof })),
+            );
         }
         assert_eq!(match_count, expected_count, "{layout:?}");
     }
+}
+
+/// The payee has one payment, after 32 to a lower payee.
+#[test]
+#[should_panic(expected = "one payment has 2 remittances")]
+fn sorted_layout_admits_one_leaf_beyond_the_first_chunk() {
+    let (_, mut receipt) = create_receipt(&create_legacy_network());
+    let (payee, layout) = (receipt.payee, RemittanceLayout::Sorted);
+    let payments = SortedPayments::new([(AccountId(1), 1); 32].into_iter().chain([(payee, 1)]));
+    *get_chunks(&mut receipt) = payments.select_chunks(payee);
+    let groups = ["88", "99"].map(|id| RemittanceGroup {
+        salt: [0; 16],
+        remittances: vec![Remittance::new(id.to_owned(), String::new())],
+    });
+    let tree = MerkleTree::new(groups.iter().map(|it| layout.hash_group(payee, 1, it)).collect());
+    let (payments_root, remittance_root) = (Default::default(), tree.root());
+    receipt.certified.header.body = HeaderBody::Payments { payments_root, remittance_root, layout };
+    let proofs = groups.into_iter().enumerate().map(|(index, group)| {
+        RemittanceProof::Legacy(GroupProof { group, proof: tree.create_proof(index) })
+    });
+    let match_count = proofs.filter(|proof| receipt.matches_remittances(proof)).count();
+    assert!(match_count <= 1, "one payment has {match_count} remittances");
 }

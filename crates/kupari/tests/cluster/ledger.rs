@@ -43,7 +43,7 @@ fn load_network(cluster: &Cluster) -> TestNetwork {
         .map(|member| Arc::new(cluster.read_keys(member.0 as u16).unwrap()))
         .collect();
     // No test signs as the ledger.
-    TestNetwork { membership, ledger_keys: keys[0].clone(), keys }
+    TestNetwork { membership, ledger_keys: keys[0].clone(), keys, has_legacy_headers: false }
 }
 
 fn read_state(cluster: &Cluster, node: NodeId) -> MemberState {

@@ -12,9 +12,10 @@ use kupari_protocol::history::{
 };
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
+use kupari_types::legacy::{RemittanceLayout, SortedPayments};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentList, Receipt,
+    AccountId, CertifiedHeader, Cut, Digest, HeaderBody, MerkleTree, PaymentProof, Receipt,
     ReceiptGroup, Remittance, RemittanceSet,
 };
 use rand::rngs::StdRng;
@@ -109,10 +110,11 @@ impl Fixture {
         let leaves = vec![Digest::default(); MEMBER_COUNT as usize];
         certified.proof = MerkleTree::new(leaves).create_proof(payer.index());
         let header = &mut certified.header;
+        header.commitments = None;
         header.body = HeaderBody::Payments {
             payments_root: Digest::default(),
             remittance_root: Digest::default(),
-            layout: kupari_types::RemittanceLayout::Indexed,
+            layout: RemittanceLayout::Indexed,
         };
         (header.payer, header.index) = (payer, first_sequence);
         (header.first_sequence, header.sequence_count) = (first_sequence, count);
@@ -176,6 +178,7 @@ impl Fixture {
                         signature: SIGNATURE,
                         salt_seed: [0; 16],
                         payments,
+                        totals: Vec::new(),
                     }),
                     rows,
                 );
@@ -368,9 +371,18 @@ pub(super) fn create_payment(row: &Row<'_>) -> AcceptedPayment {
 
 fn create_receipt(certified: CertifiedHeader, rows: &[Row<'_>]) -> Receipt {
     let chunks =
-        PaymentList::new(rows.iter().map(|row| (MEMBER, row.amount))).select_chunks(MEMBER);
+        SortedPayments::new(rows.iter().map(|row| (MEMBER, row.amount))).select_chunks(MEMBER);
     let remittances = rows.iter().map(|row| (MEMBER, row.remittance.as_deref().unwrap()));
     let remittances =
-        RemittanceSet::new(&[0; 16], remittances).into_proofs().next().map(|proof| proof.1);
-    Receipt { certified, signature: SIGNATURE, payee: MEMBER, chunks, remittances }
+        RemittanceSet::from_legacy_layout(RemittanceLayout::Indexed, &[0; 16], remittances)
+            .into_proofs()
+            .next()
+            .map(|proof| proof.1);
+    Receipt {
+        certified,
+        signature: SIGNATURE,
+        payee: MEMBER,
+        payments: PaymentProof::Legacy(chunks),
+        remittances,
+    }
 }

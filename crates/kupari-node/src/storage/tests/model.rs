@@ -118,7 +118,13 @@ pub fn create_batch_entry(
     certified.header.first_sequence = first_sequence;
     let signature = kupari_types::crypto::Signature([0; 64]);
     let payments = payments.into_iter().map(Arc::new).collect();
-    let body = HistoryBody::Sent(SentBatch { certified, signature, salt_seed: [0; 16], payments });
+    let body = HistoryBody::Sent(SentBatch {
+        certified,
+        signature,
+        salt_seed: [0; 16],
+        payments,
+        totals: Vec::new(),
+    });
     Arc::new(HistoryEntry { time_ms: 0, body })
 }
 

@@ -1,13 +1,16 @@
+use kupari_types::Certificate;
 use kupari_types::crypto::Signer;
+use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Certificate, MAX_BATCH_PAYMENTS};
 
 use super::*;
 use crate::chain::apply::apply_certified;
 
 #[test]
 fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
-    let (network, honest_payer) = (TestNetwork::new(300, 1 << 20), AccountId(100));
+    // The largest batches have format 2.
+    let (network, honest_payer) =
+        (TestNetwork::new(300, 1 << 20).with_legacy_headers(), AccountId(100));
     let mut step = Step::from_test_network(&network);
     let chain = &mut Chain::from_test_step(&step);
     let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());

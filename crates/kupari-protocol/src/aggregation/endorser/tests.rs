@@ -1,5 +1,6 @@
+use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, MAX_BATCH_PAYMENTS, MemberSet};
+use kupari_types::{Cut, MemberSet};
 
 use super::*;
 use crate::Effect;
@@ -154,6 +155,8 @@ fn create_connected_fixture() -> (Fixture, Vec<u32>) {
 #[test]
 fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() {
     let (mut fixture, members) = create_connected_fixture();
+    // The largest batches have format 2.
+    fixture.network.has_legacy_headers = true;
     let (&unexpected, flooders) = members.split_last().unwrap();
     let selected = fixture.ranking.select_aggregator(&fixture.step).0;
     let mut batches = Vec::from_iter((1..=20).map(|payer| {

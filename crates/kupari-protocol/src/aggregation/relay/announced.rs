@@ -110,7 +110,13 @@ fn expand_bundle(step: &Step, recent: &RecentBatches, batches: &CompactBundle) -
             }
         };
         expanded.push(Arc::new(match parent {
-            Some(parent) => batch.expand_after_batch(parent),
+            Some(parent) => {
+                // This derives the totals of locks from a snapshot.
+                if parent.get_totals().is_none() {
+                    state.get_locked_tip(payer);
+                }
+                batch.expand_after_batch(cut, parent)?
+            }
             None => batch.expand(cut),
         }));
     }

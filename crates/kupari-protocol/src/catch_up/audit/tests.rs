@@ -1,6 +1,6 @@
+use kupari_types::Cut;
 use kupari_types::ledger::FraudProof;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, CutEntry, Head};
 
 use super::*;
 use crate::Effect;
@@ -66,10 +66,7 @@ impl Fixture {
     }
 
     fn merge_seal(&mut self) {
-        let (network, tip) = (&self.network, self.payer_cut.get_tip(PAYER));
-        let header = tip.create_seal_header(1, 0);
-        let head = Head::sign_seal(&network.membership, &*network.ledger_keys, header).into();
-        let entry = CutEntry { head, totals: tip.totals().clone().into() };
+        let entry = self.network.create_seal(&self.payer_cut.get_tip(PAYER), 1, 0);
         _ = apply_certified(&mut self.step, &mut self.chain, vec![entry], Vec::new()).unwrap();
     }
 

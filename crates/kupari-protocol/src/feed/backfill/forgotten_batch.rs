@@ -11,6 +11,7 @@ use std::sync::Arc;
 use kupari_types::{AccountId, Head, MAX_LOCKED_HEADERS, Receipt, get_generation};
 use rand::seq::IndexedRandom;
 
+use crate::feed::state::imports::get_import_key;
 use crate::history::forgotten::{
     find_last_uncertified_header, find_uncertified_receipt, get_certified_index,
     list_forgotten_heads,
@@ -61,11 +62,11 @@ pub(crate) fn complete_receipt(
     let state = step.state();
     let is_complete = state.get_uncovered_amount(Incoming, payer) == 0
         && state.get_coverage(Incoming, payer).hole.is_none();
-    if !is_complete
-        && !state.imported_receipts().contains_key(&(payer, index))
-        && let Some(kept) = find_uncertified_receipt(committed.history, payer, index)?
-    {
-        return Ok(kept.complete_with_head(head, payee));
+    if !is_complete && let Some(kept) = find_uncertified_receipt(committed.history, payer, index)? {
+        let is_new = |receipt: &Receipt| {
+            state.imported_receipts().get(&get_import_key(receipt)).is_none_or(|it| it.is_partial())
+        };
+        return Ok(kept.complete_with_head(head, payee).filter(is_new));
     }
     Ok(None)
 }

@@ -5,7 +5,7 @@ use std::io;
 use kupari_types::{AccountId, Receipt};
 
 use crate::feed::record::FeedRecord;
-use crate::history::query::has_remittances;
+use crate::history::query::select_new_details;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::Incoming;
 use crate::message::ReceiptPage;
@@ -15,8 +15,8 @@ use crate::step::Step;
 /// Fills the oldest part of the hole in the feed of `payer` from `page`. Returns the sequence number
 /// to continue from, if the page made progress.
 ///
-/// A batch is recorded at most once: only in the step that moves the hole past it, and only if the
-/// history lacks its remittances. The history can show that only for its committed part.
+/// A payment is recorded at most once: only in the step that moves the hole past it, and only if the
+/// history lacks its remittance. The history can show that only for its committed part.
 pub(super) fn deliver_late_details(
     step: &mut Step,
     committed: &mut Committed<'_>,
@@ -37,13 +37,8 @@ pub(super) fn deliver_late_details(
     // Every read precedes the first record, because a page that fails is applied again.
     let mut late_receipts = Vec::new();
     for receipt in page.receipts {
-        let header = &receipt.certified.header;
-        if receipt.remittances.is_some()
-            && (start..end.min(next_sequence)).contains(&header.first_sequence)
-            && !has_remittances(committed.history, header)?
-        {
-            late_receipts.push(receipt);
-        }
+        let sequences = start..end.min(next_sequence);
+        late_receipts.extend(select_new_details(committed.history, receipt, sequences)?);
     }
     // A payer must not be able to cause a write with each empty page.
     let needs_record = next_sequence >= end || !late_receipts.is_empty();
@@ -66,17 +61,20 @@ pub(crate) fn import_late_details(
     let (state, header) = (step.state(), &receipt.certified.header);
     let [coverage, committed_coverage] =
         [state, committed.state].map(|state| state.get_coverage(Incoming, header.payer));
-    if receipt.remittances.is_none()
-        || !state.has_reported_batch(header)
-        || has_remittances(committed.history, header)?
-    {
+    if !state.has_reported_receipt(receipt) {
         return Ok(true);
     }
-    let is_committed = committed.state.has_reported_batch(header)
+    let new_receipts = select_new_details(committed.history, receipt.clone(), 0..u64::MAX)?;
+    if new_receipts.is_empty() {
+        return Ok(true);
+    }
+    let is_committed = committed.state.has_reported_receipt(receipt)
         && (coverage.hole, state.import_count())
             == (committed_coverage.hole, committed.state.import_count());
     if is_committed {
-        step.record(FeedRecord::ImportDetails(receipt.clone()));
+        new_receipts
+            .into_iter()
+            .for_each(|receipt| step.record(FeedRecord::ImportDetails(receipt)));
     }
     Ok(is_committed)
 }

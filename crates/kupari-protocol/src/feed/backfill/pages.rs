@@ -56,7 +56,7 @@ pub(crate) fn create_receipt_page(
         (_, Incoming) => coverage.next_sequence,
         (_, Outgoing) => coverage.get_first_unaccounted_sequence(),
     };
-    receipts.retain(|receipt| receipt.certified.header.first_sequence < known_end);
+    receipts.retain(|receipt| receipt.get_sequences().start < known_end);
     let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
     Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
 }

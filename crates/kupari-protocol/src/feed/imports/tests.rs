@@ -1,5 +1,5 @@
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, CutEntry, Head, PaymentList, Remittance, RemittanceSet};
+use kupari_types::{Cut, Remittance};
 
 use super::*;
 use crate::Effect;
@@ -33,15 +33,8 @@ impl Fixture {
     }
 
     fn create_receipt(&mut self, amount: u64) -> Receipt {
-        let (payee, remittance) = (self.step.member, Remittance::new("id".into(), "".into()));
-        let list = PaymentList::new([(payee, amount)]);
-        let remittances = RemittanceSet::new(&[0; 16], [(payee, &remittance)]);
-        let header = self.payer_cut.create_payment_header(PAYER, &list, remittances.root());
-        let batch = Batch::new(self.network.sign_batch(header.unwrap()).signed().clone(), list);
-        let head = self.network.certify(&batch, &[1, 2, 3].map(AccountId));
-        self.payer_cut.apply_batch(&batch, head.clone());
-        let remittances = remittances.into_proofs().next().map(|(_, proof)| proof);
-        Receipt { remittances, ..Receipt::new(Head::clone(&head), batch.payments(), payee) }
+        let payment = (self.step.member, amount, Remittance::new("id".into(), "".into()));
+        self.network.pay_with_receipts(&mut self.payer_cut, PAYER, &[payment]).remove(0)
     }
 
     fn merge_cut(&mut self) {
@@ -108,10 +101,7 @@ fn receipt_behind_a_missing_payment_adds_its_details_after_the_range() {
 #[test]
 fn receipt_that_a_seal_has_omitted_is_refused() {
     let mut fixture = Fixture::new();
-    let (network, tip) = (&fixture.network, fixture.payer_cut.get_tip(PAYER));
-    let head =
-        Head::sign_seal(&network.membership, &*network.ledger_keys, tip.create_seal_header(1, 0));
-    let seal = CutEntry { head: head.into(), totals: tip.totals().clone().into() };
+    let seal = fixture.network.create_seal(&fixture.payer_cut.get_tip(PAYER), 1, 0);
     _ = apply_certified(&mut fixture.step, &mut fixture.chain, vec![seal], Vec::new()).unwrap();
     let receipt = fixture.create_receipt(5);
     assert!(matches!(fixture.import_receipt(&receipt), Err(RequestError::InvalidReceipt(_))));

@@ -80,7 +80,7 @@ impl EarlyRemittances {
         let ((payer, index), now_ms) = (key, step.now_ms());
         let memory_bytes = estimate_memory_bytes(&proof);
         if index > step.state().cut().get_index(payer) + INDEX_WINDOW
-            || proof.group.remittances.len() > MAX_BATCH_PAYMENTS
+            || proof.payment_count() > MAX_BATCH_PAYMENTS
         {
             return;
         }
@@ -225,7 +225,7 @@ impl Entry {
 /// A short remittance is several times larger in memory than encoded.
 pub(super) fn estimate_memory_bytes(proof: &RemittanceProof) -> usize {
     let item_bytes = size_of::<Remittance>() + size_of::<[String; 4]>();
-    size_of::<Entry>() + get_encoded_size(proof) + item_bytes * proof.group.remittances.len()
+    size_of::<Entry>() + get_encoded_size(proof) + item_bytes * proof.payment_count()
 }
 
 #[cfg(test)]
@@ -237,7 +237,7 @@ mod tests {
 
     fn create_proof(remittance_count: usize) -> RemittanceProof {
         let remittance = Remittance::default();
-        let remittances = std::iter::repeat_n((AccountId(0), &remittance), remittance_count);
+        let remittances = std::iter::repeat_n((AccountId(0), 1, &remittance), remittance_count);
         RemittanceSet::new(&[0; 16], remittances).into_proofs().next().unwrap().1
     }
 
@@ -249,8 +249,8 @@ mod tests {
         let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(AccountId);
         for (payer, count) in [
             (small_payer, 1),
-            (large_payer, MAX_BATCH_PAYMENTS),
-            (oversized_payer, MAX_BATCH_PAYMENTS),
+            (large_payer, MAX_BATCH_PAYMENTS / 8),
+            (oversized_payer, MAX_BATCH_PAYMENTS / 8),
         ] {
             network.pay(&mut cut, payer, &[]);
             let entries = Vec::from_iter(cut.get_entry(payer));
@@ -263,7 +263,7 @@ mod tests {
         };
         assert_eq!(list_stored_payers(&mut step), [small_payer]);
         let locks =
-            [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
+            [(large_payer, MAX_BATCH_PAYMENTS / 8), (oversized_payer, 1)].map(|(payer, count)| {
                 network.pay(&mut cut, payer, &vec![(AccountId(0), 1); count]).into()
             });
         step.record(ChainRecord::create_lock(locks));

@@ -34,17 +34,18 @@ pub struct ReceiptPage {
 mod tests {
     use kupari_types::encoding::{decode, encode};
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{AccountId, Cut, Head, MAX_BATCH_PAYMENTS, PaymentList};
+    use kupari_types::{AccountId, Cut, Head, PaymentProof, legacy};
 
     use super::*;
 
     #[test]
     fn decoder_refuses_more_receipts_or_chunks_than_a_page_can_have() {
-        let (network, payer, payee) = (TestNetwork::new(4, 1), AccountId(0), AccountId(1));
+        let (network, payer, payee) =
+            (TestNetwork::new(4, 1).with_legacy_headers(), AccountId(0), AccountId(1));
         let mut cut = Cut::new(&network.membership);
-        network.pay(&mut cut, payer, &[(payee, 1)]);
-        let payments = PaymentList::new(vec![(payee, 1); MAX_BATCH_PAYMENTS]);
-        let mut receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), &payments, payee);
+        let batch = network.pay(&mut cut, payer, &[(payee, 1); legacy::MAX_BATCH_PAYMENTS]);
+        let head = Head::clone(cut.get_head(payer).unwrap());
+        let mut receipt = Receipt::new(head, &batch, payee).unwrap();
         let is_decoded = |receipts| {
             let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
             let page = ReceiptPage { query, receipts, next_sequence: 0, gap: None };
@@ -52,7 +53,8 @@ mod tests {
         };
         assert!(is_decoded(vec![receipt.clone(); PAGE_RECEIPT_LIMIT]));
         assert!(!is_decoded(vec![receipt.clone(); PAGE_RECEIPT_LIMIT + 1]));
-        receipt.chunks.push(receipt.chunks[0].clone());
+        let PaymentProof::Legacy(chunks) = &mut receipt.payments else { unreachable!() };
+        chunks.push(chunks[0].clone());
         assert!(!is_decoded(vec![receipt]));
     }
 }

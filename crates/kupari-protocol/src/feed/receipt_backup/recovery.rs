@@ -120,7 +120,7 @@ impl RecoveredReceipts {
         // If a seal has omitted a batch, a later one has the same total before it.
         let (&key, _) = candidates.rev().find(|(_, receipt)| {
             let header = &receipt.certified.header;
-            header.first_sequence >= coverage.next_sequence
+            receipt.get_sequences().start >= coverage.next_sequence
                 && header.index <= state.cut().get_index(step.member)
                 && receipt.compute_amount() <= state.get_uncovered_amount(Outgoing, payee).into()
         })?;

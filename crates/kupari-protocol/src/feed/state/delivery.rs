@@ -5,28 +5,27 @@ use kupari_types::{AccountId, Receipt};
 use crate::api::MissingRange;
 use crate::history::HistoryBody;
 use crate::message::{Direction, ReceiptGap};
-use crate::state::{HistorySink, MemberState, Stage};
+use crate::state::{Coverage, HistorySink, MemberState, Stage};
 
 impl MemberState {
     pub(crate) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
-        let header = &receipt.certified.header;
-        let coverage = &mut self.chain.incoming[header.payer.index()];
-        let certified_total = self.chain.cut.get_totals(header.payer).get(self.member);
-        coverage.extend(header.next_sequence(), get_amount(receipt), certified_total);
+        let payer = receipt.payer();
+        let certified_total = self.chain.cut.get_totals(payer).get(self.member);
+        let coverage = &mut self.chain.incoming[payer.index()];
+        extend_coverage(coverage, receipt, certified_total);
         if receipt.remittances.is_none() {
-            coverage.widen_hole(header.first_sequence);
+            coverage.widen_hole(receipt.get_sequences().start);
         }
         history.push_received(self.time_ms, receipt);
+        if receipt.has_only_sum() {
+            let range = MissingRange { counterparty: payer, ..MissingRange::from_sent(receipt) };
+            history.push(self.time_ms, || HistoryBody::Missing(range));
+        }
     }
 
     pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
-        let (header, amount) = (&receipt.certified.header, get_amount(receipt));
         let certified_total = self.chain.cut.get_totals(self.member).get(receipt.payee);
-        self.chain.outgoing[receipt.payee.index()].extend(
-            header.next_sequence(),
-            amount,
-            certified_total,
-        );
+        extend_coverage(&mut self.chain.outgoing[receipt.payee.index()], receipt, certified_total);
         for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
             if let Some((payment, Stage::Queued(queue_index))) =
                 self.payments.outbox.find(&remittance.id)
@@ -35,7 +34,9 @@ impl MemberState {
                 self.remove_queued_payment(queue_index);
             }
         }
-        history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));
+        for block in receipt.clone().split_into_blocks() {
+            history.push(self.time_ms, || HistoryBody::Recovered(block));
+        }
         if receipt.remittances.is_none() {
             self.add_unrecovered(MissingRange::from_sent(receipt));
         }
@@ -104,14 +105,22 @@ impl MemberState {
 impl MissingRange {
     /// Returns the range of the member's own payments in the delivered `receipt`.
     pub(crate) fn from_sent(receipt: &Receipt) -> Self {
-        let header = &receipt.certified.header;
+        let sequences = receipt.get_sequences();
         Self {
             counterparty: receipt.payee,
-            first_sequence: header.first_sequence,
-            last_sequence: header.next_sequence() - 1,
+            first_sequence: sequences.start,
+            last_sequence: sequences.end - 1,
             amount: get_amount(receipt),
         }
     }
+}
+
+/// A receipt of format 3 shows whether an earlier payment is missing. Otherwise only the cut's
+/// `certified_total` does.
+fn extend_coverage(coverage: &mut Coverage, receipt: &Receipt, certified_total: u64) {
+    let amount = get_amount(receipt);
+    let complete_total = receipt.get_total_before().map_or(certified_total, |total| total + amount);
+    coverage.extend(receipt.get_sequences().end, amount, complete_total);
 }
 
 fn get_amount(receipt: &Receipt) -> u64 {

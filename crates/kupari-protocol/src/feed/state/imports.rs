@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Header, Receipt};
+use kupari_types::{AccountId, Receipt};
 
 use crate::message::Direction::Incoming;
 use crate::state::MemberState;
 
-/// Verified receipts, by payer and batch index.
+/// Verified receipts, by [`get_import_key`].
 pub(crate) type ImportedReceipts = BTreeMap<(AccountId, u64), Arc<Receipt>>;
+
+/// Returns the payer, and a number that increases along its chain. A batch of format 3 has a receipt
+/// for each payment, and follows every batch of an older format.
+pub(crate) fn get_import_key(receipt: &Receipt) -> (AccountId, u64) {
+    let header = &receipt.certified.header;
+    let position =
+        if header.is_legacy() { header.index } else { 1 << 63 | receipt.get_sequences().start };
+    (header.payer, position)
+}
 
 impl MemberState {
     pub(crate) fn imported_receipts(&self) -> &ImportedReceipts {
@@ -33,10 +42,12 @@ impl MemberState {
         latest.filter(|receipt| receipt.certified.header.index > self.chain.cut.get_index(payer))
     }
 
-    /// Returns whether the feed has reported the amounts that the certified `header` pays the member.
-    /// A payer that overstates the sum of a gap has them reported before their sequence numbers.
-    pub(crate) fn has_reported_batch(&self, header: &Header) -> bool {
-        header.first_sequence < self.get_coverage(Incoming, header.payer).next_sequence
+    /// Returns whether the feed has reported the amount of the verified `receipt`. A payer that
+    /// overstates the sum of a gap has it reported before its sequence numbers.
+    pub(crate) fn has_reported_receipt(&self, receipt: &Receipt) -> bool {
+        let (header, sequences) = (&receipt.certified.header, receipt.get_sequences());
+        let last_sequence = if header.is_legacy() { sequences.start } else { sequences.end - 1 };
+        last_sequence < self.get_coverage(Incoming, header.payer).next_sequence
             || header.index <= self.chain.cut.get_index(header.payer)
                 && self.get_uncovered_amount(Incoming, header.payer) == 0
     }

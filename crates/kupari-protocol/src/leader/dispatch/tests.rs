@@ -115,7 +115,7 @@ impl Fixture {
         let bundle = Arc::new(Bundle { batches: fresh_batches.map(Arc::new).collect() });
         let (indexes, remittance) = (vec![0; MEMBER_COUNT], Remittance::default());
         let proofs =
-            RemittanceSet::new(&[0; 16], [(AccountId(0), &remittance); 1_000]).into_proofs();
+            RemittanceSet::new(&[0; 16], [(AccountId(0), 1, &remittance); 1_000]).into_proofs();
         let shard_bytes = vec![0u8; 1_000];
         let tree = MerkleTree::new(vec![Digest::compute(Domain::BundleShard, &shard_bytes); 16]);
         let root = tree.root();

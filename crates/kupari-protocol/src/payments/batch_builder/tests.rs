@@ -2,8 +2,8 @@ mod model;
 
 use std::sync::Arc;
 
+use kupari_types::Remittance;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{CutEntry, Head, Remittance};
 
 use super::*;
 use crate::Effect;
@@ -127,9 +127,7 @@ fn create_builder_after_seal() -> (BatchBuilder, Step) {
     accept_payment(&mut step, "omitted", BALANCE, Priority::Low);
     assert!(builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
     let tip = step.state().cut().get_tip(step.member);
-    let head =
-        Head::sign_seal(&network.membership, &*network.ledger_keys, tip.create_seal_header(1, 0));
-    let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
+    let entries = vec![network.create_seal(&tip, 1, 0)];
     step.record(ChainRecord::Advance { entries, batches: Vec::new() });
     builder.reset();
     assert!(step.state().outbox().pending().is_empty());

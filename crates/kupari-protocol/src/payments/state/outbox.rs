@@ -19,7 +19,7 @@ pub(crate) type QueueIndex = u64;
 pub(crate) struct PendingBatch {
     pub header: Header,
     pub salt_seed: [u8; 16],
-    /// In sequence order, which is also queue index order.
+    /// In sequence order: by payee, unless the header has format 1 or 2, and then by queue index.
     pub payments: Vec<(QueueIndex, Arc<AcceptedPayment>)>,
 }
 
@@ -125,13 +125,17 @@ impl Outbox {
     }
 
     pub fn find(&self, id: &str) -> Option<(&AcceptedPayment, Stage)> {
-        let queue_index = self.queue_indexes_by_id.get(id)?;
+        let (queue_index, payment) = self.queue_indexes_by_id.get_entry(id)?;
         if let Some(payment) = self.queue.get(&queue_index) {
             return Some((payment, Stage::Queued(queue_index)));
         }
         self.pending.iter().find_map(|pending| {
-            let payments = &pending.payments;
-            let offset = payments.binary_search_by_key(&queue_index, |(index, _)| *index).ok()?;
+            let get_key = |queue_index: QueueIndex, payment: &AcceptedPayment| {
+                ((!pending.header.is_legacy()).then_some(payment.request.payee), queue_index)
+            };
+            let (payments, key) = (&pending.payments, get_key(queue_index, payment));
+            let offset =
+                payments.binary_search_by_key(&key, |(index, it)| get_key(*index, it)).ok()?;
             let sequence = pending.header.first_sequence + offset as u64;
             Some((payments[offset].1.as_ref(), Stage::Pending { sequence }))
         })
@@ -145,15 +149,8 @@ impl Outbox {
         is_descending: bool,
         limit: usize,
     ) -> Vec<(QueueIndex, &AcceptedPayment)> {
-        let pending = self.pending.iter().flat_map(|batch| {
-            let start = batch.payments.partition_point(|entry| entry.0 < boundary);
-            match is_descending {
-                true => &batch.payments[start.saturating_sub(limit)..start],
-                false => {
-                    &batch.payments[start..batch.payments.len().min(start.saturating_add(limit))]
-                }
-            }
-        });
+        let pending = self.pending.iter().flat_map(|batch| &batch.payments);
+        let pending = pending.filter(|(queue_index, _)| (*queue_index < boundary) == is_descending);
         let queued: Vec<_> = match is_descending {
             true => self.queue.range(..boundary).rev().take(limit).collect(),
             false => self.queue.range(boundary..).take(limit).collect(),

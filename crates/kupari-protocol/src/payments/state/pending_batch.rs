@@ -1,6 +1,6 @@
 //! What a new head of the member's own chain does to its pending batches.
 
-use kupari_types::Head;
+use kupari_types::{Head, PaymentList};
 
 use crate::history::{HistoryBody, SentBatch};
 use crate::state::{HistorySink, MemberState};
@@ -15,7 +15,9 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) -> bool {
         let heads = self.certify_pending_batches(head);
-        heads.iter().for_each(|head| self.save_first_batch(head, history));
+        for (head, later_count) in heads.iter().zip((0..heads.len()).rev()) {
+            self.save_first_batch(head, later_count, history);
+        }
         let is_saved = !heads.is_empty();
         if head.header().is_seal() && (is_saved || is_known_seal) {
             if is_known_seal || !self.payments.outbox.pending().is_empty() {
@@ -59,7 +61,8 @@ impl MemberState {
         heads
     }
 
-    fn save_first_batch(&mut self, head: &Head, history: &mut HistorySink<'_>) {
+    /// The cut includes the next `later_count` pending batches too.
+    fn save_first_batch(&mut self, head: &Head, later_count: usize, history: &mut HistorySink<'_>) {
         let batch = self.payments.outbox.take_certified();
         for (_, payment) in &batch.payments {
             let (payee, amount) = (payment.request.payee, payment.request.amount);
@@ -72,12 +75,23 @@ impl MemberState {
         }
         if !batch.payments.is_empty() {
             history.push(self.time_ms, || {
-                HistoryBody::Sent(SentBatch {
-                    certified: head.certified.clone(),
-                    signature: head.signature,
-                    salt_seed: batch.salt_seed,
-                    payments: batch.payments.into_iter().map(|(_, payment)| payment).collect(),
-                })
+                let payments = batch.payments.into_iter().map(|(_, payment)| payment).collect();
+                let later_batches = self.payments.outbox.pending().iter().take(later_count);
+                let later_payments = later_batches.flat_map(|batch| &batch.payments);
+                let later_rows = PaymentList::new(
+                    later_payments.map(|(_, it)| (it.request.payee, it.request.amount)),
+                );
+                let get_total = |payee| {
+                    let later_amount: u64 =
+                        later_rows.iter_payee(payee).map(|row| row.amount).sum();
+                    self.chain.cut.get_totals(self.member).get(payee) - later_amount
+                };
+                HistoryBody::Sent(SentBatch::new(
+                    head.clone(),
+                    batch.salt_seed,
+                    payments,
+                    get_total,
+                ))
             });
         }
     }

@@ -25,9 +25,13 @@ struct Entry {
 
 impl QueuedIds {
     pub fn get(&self, id: &str) -> Option<QueueIndex> {
+        Some(self.get_entry(id)?.0)
+    }
+
+    pub fn get_entry(&self, id: &str) -> Option<(QueueIndex, &AcceptedPayment)> {
         let hash = self.hasher.hash_one(id);
         let entry = self.entries.find(hash, |entry| entry.hash == hash && entry.payment.id() == id);
-        entry.map(|entry| entry.queue_index)
+        entry.map(|entry| (entry.queue_index, entry.payment.as_ref()))
     }
 
     pub fn iter_queue_indexes(&self) -> impl Iterator<Item = QueueIndex> {

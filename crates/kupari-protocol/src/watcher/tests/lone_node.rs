@@ -50,6 +50,8 @@ fn locks_that_an_accepted_skip_has_decided_displace_no_other() {
 #[test]
 fn large_locks_delay_no_small_one_and_all_arrive() {
     let (mut fixture, accomplices) = (Fixture::new(200, [(1, 0)]), (2..12).map(AccountId));
+    // The largest batches have format 2.
+    fixture.network.has_legacy_headers = true;
     accomplices.clone().for_each(|payer| fixture.close_with_locks(payer, LARGE_PAYMENT_COUNT));
     fixture.run_blocks(2);
     fixture.close_with_locks(PAYER, 1);

@@ -7,6 +7,7 @@ use kupari_client::api::{
     Timestamp, WaitingOn,
 };
 use kupari_types::CertificateVerifier;
+use kupari_types::encoding::encode;
 
 use super::{FIRST_NODE, LONG_WAIT, create_request, expect_problem};
 use crate::harness::{Cluster, DEPOSIT, wait_until};
@@ -119,22 +120,24 @@ async fn receipt_verifies_offline_and_only_its_two_parties_serve_it() {
 
     let mut verifier = CertificateVerifier::new(cluster.membership().clone(), 1);
     for node in [cluster.list_member_nodes(0), cluster.list_member_nodes(1)].concat() {
-        let receipt = cluster.create_node_client(node).get_receipt("member-0", 3).await.unwrap();
+        let receipt = cluster.create_node_client(node).get_receipt("member-0", 2).await.unwrap();
         let fields = (&*receipt.payee, receipt.amount_minor, receipt.reference.as_deref());
         assert_eq!(fields, ("member-1", 7, Some("invoice c")));
-        receipt.decode_proof(cluster.membership()).unwrap().verify(&mut verifier).unwrap();
+        let proof = receipt.decode_proof(cluster.membership()).unwrap();
+        proof.verify(&mut verifier).unwrap();
+        assert!(!encode(&proof).windows(9).any(|text| text == b"invoice a"));
     }
 
     let payee = &cluster.create_client(1).nodes()[0].clone();
-    assert_eq!(expect_problem(payee.get_receipt("member-0", 2).await).0, ErrorCode::NotFound);
-    let receipt = payee.get_receipt("member-0", 3).await.unwrap();
+    assert_eq!(expect_problem(payee.get_receipt("member-0", 3).await).0, ErrorCode::NotFound);
+    let receipt = payee.get_receipt("member-0", 2).await.unwrap();
     payee.import_receipt(&receipt).await.unwrap();
     let edited = ReceiptDocument { amount_minor: 700, ..receipt.clone() };
     let expected = (ErrorCode::InvalidReceipt, "amount_minor".to_owned());
     assert_eq!(expect_problem(payee.import_receipt(&edited).await), expected);
     let mut proof = receipt.decode_proof(cluster.membership()).unwrap();
     proof.certified.header.index += 1;
-    let uncertified = ReceiptDocument::new(cluster.membership(), &proof, 3).unwrap();
+    let uncertified = ReceiptDocument::new(cluster.membership(), &proof, 2).unwrap();
     let expected = (ErrorCode::InvalidReceipt, "proof".to_owned());
     assert_eq!(expect_problem(payee.import_receipt(&uncertified).await), expected);
     assert_eq!(cluster.list_received(1).await.len(), 2);

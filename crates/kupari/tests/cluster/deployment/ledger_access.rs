@@ -77,8 +77,12 @@ async fn members_read_over_tls_and_an_outsider_can_only_submit_a_fraud_proof() {
 
     let membership = deployment.load_membership();
     let keys = std::sync::Arc::new(read_key_file(&deployment.get_path("acme/member.key")).unwrap());
-    let network =
-        TestNetwork { membership: membership.clone(), keys: vec![keys.clone()], ledger_keys: keys };
+    let network = TestNetwork {
+        membership: membership.clone(),
+        keys: vec![keys.clone()],
+        ledger_keys: keys,
+        has_legacy_headers: false,
+    };
     let headers = [1, 2].map(|amount| {
         let payments = [(AccountId(1), amount)];
         network.create_batch(&Cut::new(&membership), AccountId(0), &payments).signed().clone()

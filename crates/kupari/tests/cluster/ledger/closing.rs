@@ -89,11 +89,8 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
     // The payee returns after the window, with the receipt that the Byzantine member showed it.
     let returning = [PAYEE, BYSTANDER].map(|member| cluster.list_member_nodes(member)).concat();
     cluster.restart_and_wait(&returning).await;
-    let receipt = Receipt::new(
-        hidden.head.as_ref().clone(),
-        hidden.batch.payments(),
-        AccountId(PAYEE.into()),
-    );
+    let receipt =
+        Receipt::new(hidden.head.as_ref().clone(), &hidden.batch, AccountId(PAYEE.into())).unwrap();
     let document = ReceiptDocument::new(cluster.membership(), &receipt, header.first_sequence);
     let path = cluster.directory().join("receipt.json");
     kupari_files::write_json(&path, &document.unwrap()).unwrap();

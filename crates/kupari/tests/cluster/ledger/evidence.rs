@@ -174,7 +174,7 @@ async fn imported_receipt_saves_a_payment_whose_certificate_no_node_has() {
     let batch = wait_until("the payee has locked the payment", probe).await;
     kill_members(&cluster, [payer]);
     let head = load_network(&cluster).certify(&batch, &[payer, payee, 2].map(AccountId::from));
-    let receipt = Receipt::new(head.as_ref().clone(), batch.payments(), AccountId(payee.into()));
+    let receipt = Receipt::new(head.as_ref().clone(), &batch, AccountId(payee.into())).unwrap();
     let document =
         ReceiptDocument::new(cluster.membership(), &receipt, batch.header().first_sequence);
     let path = cluster.directory().join("receipt.json");

@@ -1,4 +1,4 @@
-//! The payments of a batch, as endorsers see them.
+//! The payments of a batch in formats 1 and 2, in which endorsers see each payment.
 
 mod packed;
 
@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(crate) use self::packed::PackedPayments;
+pub(super) use self::packed::PackedPayments;
 use crate::encoding::create_decode_error;
 use crate::{AccountId, Digest, Domain, MerkleProof, MerkleTree};
 
@@ -16,8 +16,6 @@ pub const MAX_BATCH_PAYMENTS: usize = 32_768;
 /// The number of payments per Merkle leaf. A larger chunk means fewer hashes for every endorser,
 /// and a longer receipt.
 pub(crate) const CHUNK_PAYMENTS: usize = 32;
-/// With fewer payments, comparing them is faster than visiting a counter for every payee.
-const MIN_COUNTING_SORT_PAYMENTS: usize = 32;
 
 /// One payment. Its sequence number is the header's `first_sequence` plus `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,11 +39,10 @@ struct Layout {
 
 /// Payments sorted by payee and offset, kept in encoded form (about 5 bytes each).
 ///
-/// Every node reads every payment of the network several times, so rows have one width per list and
-/// decode without branches. The order makes one payee's payments adjacent, so that its receipt needs
+/// The order makes one payee's payments adjacent, so that its receipt needs
 /// few chunks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PaymentList {
+pub struct SortedPayments {
     layout: Layout,
     count: u16,
     rows: Vec<u8>,
@@ -55,7 +52,7 @@ pub struct PaymentList {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PaymentChunk {
     /// Adjacent payments of the batch.
-    pub payments: PaymentList,
+    pub payments: SortedPayments,
     /// The path to the header's `payments_root`.
     pub proof: MerkleProof,
 }
@@ -132,7 +129,7 @@ impl RowDecoder {
     }
 }
 
-impl PaymentList {
+impl SortedPayments {
     /// Encodes `(payee, amount)` pairs, given in sequence order.
     pub fn new(payments: impl IntoIterator<Item = (AccountId, u64)>) -> Self {
         let payments = payments.into_iter().zip(0..);
@@ -140,23 +137,9 @@ impl PaymentList {
         Self::from_sequence_order(payments.collect())
     }
 
-    /// Every node does this for every payment of the network, hence the counting sort.
     fn from_sequence_order(mut payments: Vec<Payment>) -> Self {
-        if payments.len() < MIN_COUNTING_SORT_PAYMENTS {
-            payments.sort_unstable();
-            return Self::from_rows(&payments);
-        }
-        let max_payee = payments.iter().map(|payment| payment.payee.index()).max().unwrap_or(0);
-        let mut next_indexes = vec![0; max_payee + 1];
-        payments.iter().for_each(|payment| next_indexes[payment.payee.index()] += 1);
-        next_indexes.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let mut sorted = payments.clone();
-        for payment in payments {
-            let index = &mut next_indexes[payment.payee.index()];
-            sorted[*index] = payment;
-            *index += 1;
-        }
-        Self::from_rows(&sorted)
+        payments.sort_unstable();
+        Self::from_rows(&payments)
     }
 
     /// Encodes `payments` in the order given, whether or not they make a valid batch.
@@ -177,7 +160,7 @@ impl PaymentList {
     }
 
     #[inline]
-    fn get(&self, index: usize) -> Payment {
+    pub(crate) fn get(&self, index: usize) -> Payment {
         RowDecoder::new(self.layout).decode_row(&self.rows, index)
     }
 
@@ -193,7 +176,7 @@ impl PaymentList {
         self.find_payee(payee).map(|index| self.get(index))
     }
 
-    fn find_payee(&self, payee: AccountId) -> Range<usize> {
+    pub(crate) fn find_payee(&self, payee: AccountId) -> Range<usize> {
         let (mut start, mut end) = (0, usize::from(self.count));
         while start < end {
             let middle = start.midpoint(end);
@@ -272,14 +255,14 @@ impl PaymentList {
     }
 }
 
-impl BorshSerialize for PaymentList {
+impl BorshSerialize for SortedPayments {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.layout, self.count).serialize(writer)?;
         writer.write_all(&self.rows)
     }
 }
 
-impl BorshDeserialize for PaymentList {
+impl BorshDeserialize for SortedPayments {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (layout, count) = <(Layout, u16)>::deserialize_reader(reader)?;
         let Layout { offset_bits, payee_bits, amount_bits } = layout;
@@ -324,16 +307,18 @@ mod tests {
             };
             let narrowest = Payment { payee: AccountId(0), offset: 0, amount: 1 };
             let rows = [widest, narrowest].repeat(9);
-            let list: PaymentList = decode(&encode(&PaymentList::from_rows(&rows))).unwrap();
+            let list: SortedPayments = decode(&encode(&SortedPayments::from_rows(&rows))).unwrap();
             assert_eq!(list.iter().collect::<Vec<_>>(), rows);
         }
     }
 
     #[test]
     fn list_with_a_wide_layout_or_set_padding_is_incomplete() {
-        let list = PaymentList::new([(AccountId(1), 5), (AccountId(0), 1)]);
-        let wide = PaymentList { layout: Layout { amount_bits: 4, ..list.layout }, ..list.clone() };
-        let padded = PaymentList { rows: vec![list.rows[0], list.rows[1] | 0x80], ..list.clone() };
+        let list = SortedPayments::new([(AccountId(1), 5), (AccountId(0), 1)]);
+        let wide =
+            SortedPayments { layout: Layout { amount_bits: 4, ..list.layout }, ..list.clone() };
+        let padded =
+            SortedPayments { rows: vec![list.rows[0], list.rows[1] | 0x80], ..list.clone() };
         assert!(list.is_complete(2));
         for other in [wide, padded] {
             assert!(other.iter().eq(list.iter()) && !other.is_complete(2));
@@ -342,7 +327,7 @@ mod tests {
 
     #[test]
     fn selected_chunks_are_exactly_those_that_pay_the_payee() {
-        let list = PaymentList::new((0..200).map(|index| (AccountId(index * index % 11), 5)));
+        let list = SortedPayments::new((0..200).map(|index| (AccountId(index * index % 11), 5)));
         for payee in (0..12).map(AccountId) {
             let expected: Vec<_> = list.iter().filter(|payment| payment.payee == payee).collect();
             assert_eq!(list.iter_payee(payee).collect::<Vec<_>>(), expected);

@@ -2,9 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Header;
 use crate::encoding::decode_bounded_list;
-use crate::{Digest, Domain};
+use crate::{Digest, Domain, Header};
 
 /// The state that suffices to append to a mountain range. It accompanies each head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,18 +51,20 @@ impl AncestorPeaks {
     /// Returns whether these peaks are well formed, and `header` commits to them.
     pub fn matches_header(&self, header: &Header) -> bool {
         self.digests.len() == self.leaf_count.count_ones() as usize
-            && self.leaf_count == header.ancestor_count
-            && self.compute_root() == header.ancestors_root
+            && header.commitments.is_some_and(|commitments| {
+                self.leaf_count == commitments.ancestor_count
+                    && self.compute_root() == commitments.ancestors_root
+            })
     }
 
-    /// Returns the peaks after appending `leaf`, or `None` if `leaf_count` overflows.
-    pub(super) fn with_leaf(&self, leaf: Digest) -> Option<Self> {
-        let (mut digests, mut node) = (self.digests.clone(), leaf);
-        for _ in 0..self.leaf_count.trailing_ones() {
-            node = hash_children(&digests.pop()?, &node);
-        }
-        digests.push(node);
-        Some(Self { leaf_count: self.leaf_count.checked_add(1)?, digests })
+    /// Appends `leaf` to well-formed peaks.
+    pub(crate) fn append_leaf(&mut self, leaf: Digest) {
+        let merged_start =
+            self.digests.len().saturating_sub(self.leaf_count.trailing_ones() as usize);
+        let merged = self.digests.drain(merged_start..);
+        let peak = merged.rfold(leaf, |node, left| hash_children(&left, &node));
+        self.digests.push(peak);
+        self.leaf_count = self.leaf_count.saturating_add(1);
     }
 }
 
@@ -103,7 +104,7 @@ impl AncestorProof {
     /// Returns whether the header with the digest `ancestor` is at `leaf_index` under `head`.
     pub fn verify(&self, ancestor: Digest, head: &Header) -> bool {
         let height = self.siblings.len();
-        if get_peak_height(self.leaf_index, head.ancestor_count) != Some(height)
+        if get_peak_height(self.leaf_index, self.peaks.leaf_count) != Some(height)
             || !self.peaks.matches_header(head)
         {
             return false;
@@ -115,7 +116,7 @@ impl AncestorProof {
                 _ => hash_children(sibling, &node),
             };
         }
-        let peak_index = (head.ancestor_count >> height >> 1).count_ones();
+        let peak_index = (self.peaks.leaf_count >> height >> 1).count_ones();
         self.peaks.digests.get(peak_index as usize) == Some(&node)
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MAX_BATCH_PAYMENTS, Payment, PaymentList};
+use super::{MAX_BATCH_PAYMENTS, Payment, SortedPayments};
 use crate::encoding::create_decode_error;
 use crate::{AccountId, MAX_MEMBER_COUNT};
 
@@ -31,8 +31,8 @@ impl PackedPayments {
         Self { payee_bits, amount_bits, count, rows: vec![0; byte_count + WORD_BYTES] }
     }
 
-    /// Packs a `list` that is [complete](PaymentList::is_complete), and so can be restored exactly.
-    pub fn new(list: &PaymentList) -> Self {
+    /// Packs a `list` that is [complete](SortedPayments::is_complete), and so can be restored exactly.
+    pub fn new(list: &SortedPayments) -> Self {
         let (payee_bits, amount_bits) = (list.layout.payee_bits, list.layout.amount_bits);
         let mut packed =
             Self::create_zeroed(payee_bits, amount_bits.max(MIN_AMOUNT_BITS), list.count);
@@ -58,7 +58,7 @@ impl PackedPayments {
     }
 
     /// Returns the list that was packed.
-    pub fn unpack(&self) -> PaymentList {
+    pub fn unpack(&self) -> SortedPayments {
         let payee_mask = (1 << self.payee_bits) - 1;
         let amount_mask = u64::MAX >> (64 - self.amount_bits);
         let read_payment = |offset| {
@@ -67,7 +67,7 @@ impl PackedPayments {
             let amount = (row >> self.payee_bits) as u64 & amount_mask;
             Payment { payee: AccountId(row as u32 & payee_mask), offset, amount }
         };
-        PaymentList::from_sequence_order((0..self.count).map(read_payment).collect())
+        SortedPayments::from_sequence_order((0..self.count).map(read_payment).collect())
     }
 }
 
@@ -112,7 +112,7 @@ mod tests {
                     let amount = rng.random_range(1..=u64::MAX >> (64 - amount_bits));
                     (AccountId(rng.random_range(0..=max_payee)), amount)
                 };
-                let list = PaymentList::new((0..count).map(create_payment));
+                let list = SortedPayments::new((0..count).map(create_payment));
                 assert!(list.is_complete(count));
                 let packed: PackedPayments = decode(&encode(&PackedPayments::new(&list))).unwrap();
                 assert_eq!(packed.unpack(), list);
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn rows_have_no_offsets_and_no_padding() {
-        let list = PaymentList::new((0..8_000).map(|index| (AccountId(index % 300), 200_000)));
+        let list = SortedPayments::new((0..8_000).map(|index| (AccountId(index % 300), 200_000)));
         assert_eq!(list.byte_count(), 8_000 * 5);
         assert_eq!(encode(&PackedPayments::new(&list)).len(), 4 + 8_000 * (9 + 18) / 8);
     }
