@@ -9,6 +9,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
+- [Building the handover](decisions/building-the-handover.md)
 - [Checkpoints that span several blocks](decisions/checkpoint-uploads.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
 - [Column profiles](decisions/column-profiles.md)

@@ -1,6 +1,6 @@
 # Seals that members demand to end a handover
 
-This design is model-checked, and not built yet.
+This design is model-checked. [A later entry](building-the-handover.md) says where the code differs.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Owner keys, and the freeze of a stolen node key
 
-This design is model-checked, and not built yet.
+This design is model-checked. The owner key is built, and the freeze and replacement of a node key are not.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A pair's witnesses across a change of the committee
 
-This design is model-checked, and not built yet.
+This design is model-checked. [A later entry](building-the-handover.md) says where the code differs.
 
 ## The problem
 

@@ -1,24 +1,23 @@
 //! The merge of a checkpoint into the accepted cut.
 //!
 //! The accepted cut is solvent, and so is an honest sender's. Their merge is then solvent too (see
-//! [`Cut`]), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
+//! [`Cut`](kupari_types::Cut)), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
 
-use kupari_types::{CertificateVerifier, Cut, CutEntry, Membership};
+use kupari_types::{CertificateVerifier, CutEntry, Membership};
 
-use crate::ExecutionError;
-use crate::account::Account;
+use crate::{ContractState, ExecutionError};
 
-/// Merges all of `entries` or none. Returns whether `accepted` advanced.
+/// Merges all of `entries` or none. Returns whether the accepted cut advanced.
 ///
-/// An entry that is not ahead of `accepted` is not even verified, so the work is proportional to
+/// An entry that is not ahead of that cut is not even verified, so the work is proportional to
 /// what the checkpoint adds.
 pub(crate) fn merge_entries(
     membership: &Membership,
     verifier: &mut CertificateVerifier,
-    accepted: &mut Cut,
-    accounts: &mut [Account],
+    state: &mut ContractState,
     entries: &[CutEntry],
 ) -> Result<bool, ExecutionError> {
+    let ContractState { accepted, accounts, governance, .. } = state;
     let is_ahead =
         |entry: &&CutEntry| entry.head.header().index > accepted.get_index(entry.payer());
     let new_entries: Vec<_> = entries.iter().filter(is_ahead).collect();
@@ -27,6 +26,9 @@ pub(crate) fn merge_entries(
     }
     let mut merged = accepted.clone();
     for entry in &new_entries {
+        if !governance.accepts_head(&entry.head) {
+            return Err(ExecutionError::RetiredEpoch(entry.payer()));
+        }
         entry.verify(membership, verifier)?;
         if !merged.is_monotonic(entry) {
             return Err(ExecutionError::ShrunkTotals(entry.payer()));

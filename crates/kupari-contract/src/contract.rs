@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
-    AccountView, Block, FraudProof, FraudProofError, LedgerStatement, LedgerView, Lineage,
-    SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
+    AccountView, Block, FraudProof, FraudProofError, Governance, LedgerStatement, LedgerView,
+    Lineage, SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{
     AccountId, CertificateVerifier, Cut, CutEntry, CutError, Digest, Generation, Membership,
@@ -53,6 +53,26 @@ pub enum ExecutionError {
         "the writer record of ballot {current_ballot} cannot be swapped from {expected_ballot} to {new_ballot}"
     )]
     WrongWriterRecord { current_ballot: u64, expected_ballot: u64, new_ballot: u64 },
+    #[error("the certificate of payer {0} is of a retired epoch")]
+    RetiredEpoch(AccountId),
+    #[error("the account has a separate owner key, which must sign this")]
+    NeedsOwnerKey,
+    #[error("the request has serial number {found}, but the account's next one is {expected}")]
+    WrongSerial { found: u64, expected: u64 },
+    #[error("the request expired after block {0}")]
+    ExpiredRequest(u64),
+    #[error("the new owner key is not a valid public key, or is a node key")]
+    InvalidOwnerKey,
+    #[error("account {0} is not in the committee")]
+    NotInCommittee(AccountId),
+    #[error("the committee has changed: its version is {expected}, not {found}")]
+    WrongCommittee { found: u32, expected: u32 },
+    #[error("the fault tolerance must be below the member count, which is {0}")]
+    InvalidFaultTolerance(usize),
+    #[error(
+        "a member is open, and no change of the committee has lacked a quorum for two closing windows"
+    )]
+    NotDissolvable,
 }
 
 /// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
@@ -72,6 +92,8 @@ pub struct ContractState {
     pub(crate) settlements: SettlementQueue,
     #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) legacy_restore: v7::RestoreState,
+    #[borsh(deserialize_with = "v7::decode_suffix", serialize_with = "v7::encode_suffix")]
+    pub(crate) governance: Governance,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -116,6 +138,7 @@ impl Contract {
         view: &LedgerView,
         earlier_transfers: Vec<WalletTransfer>,
     ) -> Self {
+        let membership = membership.with_roster(&view.governance.roster);
         let state = ContractState {
             height: view.height,
             time_ms: view.time_ms,
@@ -132,6 +155,7 @@ impl Contract {
                 ..SettlementQueue::default()
             },
             legacy_restore: v7::RestoreState::default(),
+            governance: Governance::clone(&view.governance),
         };
         Self::from_state(membership, signer, state, merge_transfers(earlier_transfers, view))
     }
@@ -143,8 +167,14 @@ impl Contract {
         state: ContractState,
         transfers: Vec<WalletTransfer>,
     ) -> Self {
+        let membership = membership.with_roster(&state.governance.roster);
         let verifier = CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY);
         Self { membership, signer, verifier, state, transfers: TransferLog::new(transfers) }
+    }
+
+    /// Returns the membership after the latest block.
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
     }
 
     /// Returns the state, for storage.
@@ -196,11 +226,12 @@ impl Contract {
             lineage: state.lineage.clone(),
             transfer_count: self.transfers().len() as u64,
             recent_transfers: self.transfers.get_recent_transfers().to_vec(),
+            governance: Arc::new(state.governance.clone()),
             legacy_suffix: Default::default(),
         }
     }
 
-    /// Executes `transactions` in order, then ends seals, matures cuts and releases funds. So a transaction in
+    /// Executes `transactions` in order, then ends seals and handovers, matures cuts and releases funds. So a transaction in
     /// the last block of a window is within that window.
     pub fn execute_block(
         &mut self,
@@ -227,7 +258,11 @@ impl Contract {
         self.state.block_digest = block.compute_digest(&self.membership);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
+            self.advance_demands();
             self.finish_seals();
+            self.expire_votes();
+            self.advance_handover();
+            self.return_bonds();
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
         }
@@ -237,12 +272,13 @@ impl Contract {
 
     /// Returns whether the state changed. On an error it did not.
     fn execute_transaction(&mut self, signed: &SignedTransaction) -> Result<bool, ExecutionError> {
-        let closing_height = compute_closing_height(&self.membership, self.state.height);
-        let (height, accounts) = (self.state.height, &mut self.state.accounts);
-        let get_sender = || signed.sender().expect("only fraud proofs are unsigned");
+        let get_sender = || signed.sender().expect("the transaction needs a sender");
         match &signed.transaction {
             Transaction::SubmitCheckpoint { entries, .. } => self.merge_checkpoint(entries),
             Transaction::SubmitFraudProof(proof) => {
+                if proof.is_expired(&self.state.governance) {
+                    return Err(FraudProofError::Expired.into());
+                }
                 proof.verify(&self.membership, &mut self.verifier)?;
                 Ok(self.slash_offenders(proof, signed.sender()))
             }
@@ -256,12 +292,19 @@ impl Contract {
             | Transaction::AliasedTransfer { .. } => {
                 self.execute_transfer(self.resolve_transfer(signed).expect("is a transfer"))
             }
-            Transaction::CloseAccount => {
-                Ok(accounts[get_sender().index()].start_closing(height, closing_height))
-            }
+            Transaction::CloseAccount => self.close_with_node_key(get_sender()),
             &Transaction::SwapWriterRecord { expected, record } => {
-                accounts[get_sender().index()].swap_writer_record(expected, record)
+                self.swap_writer_record(get_sender(), 0, [expected, record])
             }
+            &Transaction::SwapWitnessedRecord { committee_version, expected, record } => {
+                self.swap_writer_record(get_sender(), committee_version, [expected, record])
+            }
+            Transaction::Owner(request) => self.execute_owner_request(request),
+            Transaction::Ready => Ok(self.add_ready(get_sender())),
+            Transaction::ReportHandover { epoch, requests } => {
+                Ok(self.add_handover_report(get_sender(), *epoch, requests))
+            }
+            Transaction::DemandSeals(headers) => Ok(self.add_demands(get_sender(), headers)),
             Transaction::Reconfigure { .. } => Ok(false),
         }
     }
@@ -291,10 +334,12 @@ impl Contract {
         &mut self,
         entries: &[CutEntry],
     ) -> Result<bool, ExecutionError> {
-        let ContractState { accepted, accounts, .. } = &mut self.state;
-        let (membership, verifier) = (&self.membership, &mut self.verifier);
-        let has_advanced =
-            checkpoint::merge_entries(membership, verifier, accepted, accounts, entries)?;
+        let has_advanced = checkpoint::merge_entries(
+            &self.membership,
+            &mut self.verifier,
+            &mut self.state,
+            entries,
+        )?;
         if has_advanced {
             self.state.checkpoint_height = self.state.height;
         }
@@ -330,6 +375,7 @@ impl Contract {
                 state.accounts[offender.index()].slash_bond(state.height, closing_height)
             })
             .collect();
+        let reporter = reporter.filter(|&member| !state.governance.roster.is_unbonded(member));
         let reporter = reporter.map(|member| &mut state.accounts[member.index()]);
         let mut reporter = reporter.filter(|account| !account.is_slashed);
         for &bond in &bonds {

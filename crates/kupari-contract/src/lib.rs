@@ -8,10 +8,13 @@
 mod account;
 mod checkpoint;
 mod contract;
+mod demands;
 mod deposit_index;
+mod handover;
 mod limits;
 mod memory_ledger;
 mod mempool;
+mod owners;
 mod restore;
 mod seal;
 mod settlement;

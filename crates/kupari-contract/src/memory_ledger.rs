@@ -11,7 +11,6 @@ use crate::{AdmissionError, AuthenticatedTransaction, Contract, ExecutedBlock, M
 
 /// The [`Mempool`] and [`Contract`] of the ledger process, without its storage and network.
 pub struct MemoryLedger {
-    membership: Arc<Membership>,
     contract: Contract,
     mempool: Mempool,
     view: Arc<LedgerView>,
@@ -26,7 +25,7 @@ impl MemoryLedger {
     /// Returns the ledger after the latest block of `contract`, which belongs to `membership`.
     pub fn from_contract(membership: Arc<Membership>, contract: Contract) -> Self {
         let view = Arc::new(contract.create_view());
-        Self { mempool: Mempool::new(membership.clone(), view.clone()), membership, contract, view }
+        Self { mempool: Mempool::new(membership, view.clone()), contract, view }
     }
 
     /// Authenticates and queues `signed`.
@@ -34,7 +33,8 @@ impl MemoryLedger {
         &mut self,
         signed: SignedTransaction,
     ) -> Result<TransactionStatus, AdmissionError> {
-        self.mempool.admit_transaction(AuthenticatedTransaction::new(&self.membership, signed)?)
+        self.mempool
+            .admit_transaction(AuthenticatedTransaction::new(self.contract.membership(), signed)?)
     }
 
     /// Executes the next block at `time_ms`, in milliseconds since the Unix epoch.
@@ -47,7 +47,7 @@ impl MemoryLedger {
 
     /// Loses what a restart of the ledger process loses: the queue and the outcomes.
     pub fn restart(&mut self) {
-        self.mempool = Mempool::new(self.membership.clone(), self.view.clone());
+        self.mempool = Mempool::new(self.contract.membership().clone(), self.view.clone());
     }
 
     /// Returns the public state after the latest block.

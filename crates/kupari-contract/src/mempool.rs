@@ -4,6 +4,7 @@
 //! view shows its effect.
 
 mod checkpoint_lane;
+mod owner_lane;
 mod proof_lane;
 mod seal_lane;
 
@@ -16,6 +17,7 @@ use kupari_types::ledger::{LedgerView, Transaction};
 use kupari_types::{AccountId, Digest, Membership};
 
 use self::checkpoint_lane::CheckpointLane;
+use self::owner_lane::OwnerLane;
 use self::proof_lane::ProofLane;
 use self::seal_lane::SealLane;
 use crate::limits::{ACCOUNT_TRANSACTIONS_PER_MEMBER, CREDITS_PER_BLOCK};
@@ -30,12 +32,15 @@ const REFERENCE_LIFETIME_BLOCKS: u64 = 32;
 /// For each block, call [`Mempool::select_transactions`] and then [`Mempool::finish_block`].
 /// [`Mempool::admit_transaction`] may be called at any time.
 pub struct Mempool {
+    /// As of `view`.
+    membership: Arc<Membership>,
     view: Arc<LedgerView>,
     /// The height at startup. A transaction that refers to it or a later block was in no block
     /// before the restart, so the outcomes need not be durable to stop replays.
     start_height: u64,
     outcomes: HashMap<Digest, Outcome>,
     proofs: ProofLane,
+    owners: OwnerLane,
     /// In order of arrival.
     credits: Vec<AuthenticatedTransaction>,
     /// Per member, in order of arrival.
@@ -47,6 +52,7 @@ pub struct Mempool {
 impl Mempool {
     /// Returns an empty mempool for the block after `view`.
     pub fn new(membership: Arc<Membership>, view: Arc<LedgerView>) -> Self {
+        let membership = membership.with_roster(&view.governance.roster);
         Self {
             start_height: view.height,
             view,
@@ -55,8 +61,15 @@ impl Mempool {
             account_transactions: vec![Vec::new(); membership.registry.account_count()],
             checkpoints: CheckpointLane::new(&membership),
             seals: SealLane::new(&membership),
-            proofs: ProofLane::new(membership),
+            proofs: ProofLane::new(membership.clone()),
+            owners: OwnerLane::default(),
+            membership,
         }
+    }
+
+    /// Returns the membership after the latest block.
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
     }
 
     /// Queues `transaction`. A repeat returns the known outcome and uses no quota. For a fraud
@@ -88,18 +101,21 @@ impl Mempool {
                 self.proofs.register_proof(id, proof, sender)?;
                 self.proofs.push(transaction);
             }
+            (Transaction::Owner(signed), _) => {
+                let (membership, view, signed) = (&self.membership, &self.view, signed.clone());
+                if let Some(status) = self.owners.push(membership, view, &signed, transaction)? {
+                    return Ok(status);
+                }
+            }
             (_, None) => return Err(AdmissionError::Unsigned),
-            (Transaction::SubmitLocks { .. } | Transaction::ReportSeals(_), Some(sender))
-                if self.seals.has_room(sender, &transaction) =>
+            (kind, Some(sender))
+                if is_report(kind) && self.seals.has_room(sender, &transaction) =>
             {
                 self.seals.push(sender, transaction);
             }
-            (
-                Transaction::SubmitCheckpoint { .. }
-                | Transaction::SubmitLocks { .. }
-                | Transaction::ReportSeals(_),
-                Some(sender),
-            ) => {
+            (kind, Some(sender))
+                if is_report(kind) || matches!(kind, Transaction::SubmitCheckpoint { .. }) =>
+            {
                 if let Some(evicted_id) = self.checkpoints.push(sender, transaction)? {
                     self.outcomes.remove(&evicted_id);
                 }
@@ -135,9 +151,11 @@ impl Mempool {
         let mut selection = self.proofs.select_transactions();
         let seal_transactions = self.seals.select_transactions(&selection);
         selection.append(&mut self.credits);
+        selection.extend(self.owners.take_transactions());
         for queue in &mut self.account_transactions {
             queue.sort_by_key(|queued| match queued.signed.transaction {
-                Transaction::SwapWriterRecord { record, .. } => Reverse(Some(record)),
+                Transaction::SwapWriterRecord { record, .. }
+                | Transaction::SwapWitnessedRecord { record, .. } => Reverse(Some(record)),
                 _ => Reverse(None),
             });
             selection.append(queue);
@@ -150,7 +168,8 @@ impl Mempool {
     /// Records the outcomes of `executed`, which must be durable.
     pub fn finish_block(&mut self, executed: &ExecutedBlock) {
         self.view = executed.view.clone();
-        self.proofs.reset_quotas();
+        self.membership = self.membership.with_roster(&self.view.governance.roster);
+        self.proofs.finish_block(&self.membership);
         self.outcomes
             .extend(executed.statuses.iter().map(|status| (status.id, status.outcome.clone())));
         let oldest_height = self.view.height.saturating_sub(REFERENCE_LIFETIME_BLOCKS);
@@ -158,4 +177,15 @@ impl Mempool {
             outcome.get_height().is_none_or(|outcome_height| outcome_height > oldest_height)
         });
     }
+}
+
+/// Returns whether `transaction` tells a seal or a handover what a member holds.
+fn is_report(transaction: &Transaction) -> bool {
+    matches!(
+        transaction,
+        Transaction::SubmitLocks { .. }
+            | Transaction::ReportSeals(_)
+            | Transaction::ReportHandover { .. }
+            | Transaction::DemandSeals(_)
+    )
 }

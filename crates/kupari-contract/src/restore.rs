@@ -39,6 +39,14 @@ impl HeadPool {
         }
     }
 
+    /// Takes the committees of a verified `view`, if it has later ones.
+    pub fn update_roster(&mut self, view: &LedgerView) {
+        if view.governance.roster.extends(self.membership.roster()) {
+            self.membership = self.membership.with_roster(&view.governance.roster);
+            self.verifier.update_membership(&self.membership);
+        }
+    }
+
     /// Verifies and adds `entry`, unless the pool has its index. Returns whether it did.
     pub fn insert_entry(&mut self, entry: &CutEntry) -> Result<bool, CutError> {
         let (payer, index) = (entry.payer().index(), entry.head.header().index);
@@ -52,7 +60,14 @@ impl HeadPool {
     /// Returns the greatest cut that the accounts of `view` fund. A member's cut may have a head that
     /// spends a payment which a seal has omitted, so an insolvent head is replaced by an earlier one.
     pub fn select_solvent_cut(&self, view: &LedgerView) -> Cut {
-        let mut chains = Vec::from_iter(self.entries.iter().map(|it| Vec::from_iter(it.values())));
+        // The accepted cut of `view` has every retired head that is not forged.
+        let is_acceptable = |entry: &&CutEntry| {
+            view.governance.accepts_head(&entry.head)
+                || entry.head.header().index <= view.get_account(entry.payer()).accepted_index
+        };
+        let chains =
+            self.entries.iter().map(|it| Vec::from_iter(it.values().filter(is_acceptable)));
+        let mut chains = Vec::from_iter(chains);
         loop {
             let mut cut = Cut::new(&self.membership);
             for entry in chains.iter().filter_map(|chain| chain.last()) {
@@ -79,6 +94,7 @@ impl Contract {
     ///
     /// That cut may lack a certified head of `view` that has not matured, because it may have been
     /// shown only to the ledger. No payout depends on it, and its holder can submit it again.
+    /// Once an epoch has retired that is no longer so, and the cut must be whole.
     pub fn rebuild(
         signer: Arc<dyn Signer>,
         view: &LedgerView,
@@ -87,8 +103,10 @@ impl Contract {
     ) -> Result<Self, IncompleteCut> {
         let (membership, cut) = (&heads.membership, heads.select_solvent_cut(view));
         let mut contract = Self::from_view(membership.clone(), signer, view, earlier_transfers);
+        let has_retired_epoch = view.governance.roster.get_first_live_epoch() > 0;
         for (payer, account) in membership.registry.accounts().zip(&view.accounts) {
             if get_generation(cut.get_index(payer)) < get_generation(account.accepted_index)
+                || has_retired_epoch && cut.get_index(payer) < account.accepted_index
                 || account.status == AccountStatus::Closed
                     && cut.get_outflow(payer) < account.accepted_outflow
             {
@@ -109,6 +127,9 @@ impl Contract {
         state.lineage.mark_restore(height + 1, epoch);
         state.checkpoint_height = height + 1;
         state.legacy_restore = Default::default();
+        // The reports were made against a cut that the rebuilt one may not cover.
+        let governance = &mut state.governance;
+        (governance.reporters, governance.demands, governance.demanded_seals) = Default::default();
     }
 
     /// Returns a member with matured flows that the accepted cut lacks.

@@ -24,7 +24,7 @@ const REQUEST_INTERVAL_BLOCKS: u64 = 8;
 /// A seal that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seal {
-    start_height: u64,
+    pub(crate) start_height: u64,
     reporters: MemberSet,
     /// The valid, funded batches above the accepted head, without a skip. Empty after a fork.
     candidates: Vec<Arc<Batch>>,
@@ -57,6 +57,11 @@ impl Contract {
         payer: AccountId,
         generation: Generation,
     ) -> Result<bool, ExecutionError> {
+        let is_being_sealed =
+            generation.checked_add(1) == Some(self.state.accounts[payer.index()].generation);
+        if is_being_sealed && self.start_seal_window(payer) {
+            return Ok(true);
+        }
         let (height, account) = (self.state.height, &mut self.state.accounts[payer.index()]);
         if generation < account.generation || !account.is_active() || account.seal.is_some() {
             return Ok(false);
@@ -161,8 +166,9 @@ impl Contract {
                 true => membership.committee.member_count(),
                 false => membership.committee.quorum_size(),
             };
-            if seal.reporters.len() >= required_count
-                || seal.start_height.saturating_add(window) <= height
+            let has_deadline = !self.state.governance.demanded_seals.contains(payer);
+            if membership.committee.count_members(&seal.reporters) >= required_count
+                || has_deadline && seal.start_height.saturating_add(window) <= height
             {
                 self.finish_seal(payer);
             }
@@ -174,6 +180,11 @@ impl Contract {
         let account = &mut state.accounts[payer.index()];
         account.seal = None;
         account.finish_closing(state.height);
+        state.governance.demanded_seals.remove(payer);
+        if account.reservation.is_some() {
+            let first_epoch = state.governance.roster.get_first_live_epoch();
+            state.governance.claim_epochs.entry(payer).or_insert(first_epoch);
+        }
         let Some(entry) = entry else { return };
         if entry.head.header().outflow > state.accepted.get_outflow(payer) {
             state.checkpoint_height = state.height;

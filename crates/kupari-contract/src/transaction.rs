@@ -1,7 +1,10 @@
 //! The checks of a transaction that need no ledger state.
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::{FraudProofError, SignedTransaction, Transaction};
+use kupari_types::ledger::{
+    FraudProofError, MAX_DEMAND_COUNT, MAX_MOTION_COUNT, OwnerAction, SignedTransaction,
+    Transaction,
+};
 use kupari_types::{
     AccountId, CutEntry, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, Membership,
 };
@@ -14,10 +17,16 @@ use crate::Limits;
 pub enum AdmissionError {
     #[error("transaction has more than {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
-    #[error("only a fraud proof may be unsigned")]
+    #[error("only a fraud proof or an owner's request may be unsigned")]
     Unsigned,
     #[error("signature is not valid for member {0} of this network")]
     InvalidSignature(AccountId),
+    #[error("signature is not by the owner key of account {0}")]
+    NotOwner(AccountId),
+    #[error("the request has expired, or lacks the account's next serial number")]
+    ObsoleteRequest,
+    #[error("a list has more than {0} items")]
+    TooManyItems(usize),
     #[error("a credit needs the signature of this network's issuer")]
     NotIssuer,
     #[error("member {0} does not exist")]
@@ -57,7 +66,7 @@ impl AuthenticatedTransaction {
         }
         let id = signed.compute_id(membership);
         match (&signed.transaction, signed.authorization) {
-            (Transaction::SubmitFraudProof(_), None) => {}
+            (Transaction::SubmitFraudProof(_) | Transaction::Owner(_), None) => {}
             (_, None) => return Err(AdmissionError::Unsigned),
             (
                 &(Transaction::Credit { member, .. }
@@ -106,8 +115,33 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
                     && head.iter().all(|head| head.payer() == *payer),
             )
         }
+        Transaction::DemandSeals(headers) => {
+            check_length(headers, MAX_DEMAND_COUNT)?;
+            let payers = headers.iter().map(|signed| signed.header.payer);
+            (membership.registry.are_ordered_accounts(payers), true)
+        }
+        Transaction::ReportHandover { requests, .. } => {
+            // A register has two requests.
+            let registers = Vec::from_iter(requests.chunk_by(|left, right| left.0 == right.0));
+            registers.iter().try_for_each(|register| check_length(register, 2))?;
+            let pairs = registers.iter().map(|register| register[0].0);
+            (membership.registry.are_ordered_accounts(pairs), true)
+        }
+        Transaction::Owner(signed) => {
+            if let OwnerAction::Vote { motions, .. } = &signed.request.action {
+                check_length(motions, MAX_MOTION_COUNT)?;
+            }
+            let account = signed.request.account;
+            let is_known = membership.registry.contains(account);
+            is_known.then_some(()).ok_or(AdmissionError::UnknownMember(account))?;
+            (true, true)
+        }
         _ => (true, true),
     };
     are_payers_ordered.then_some(()).ok_or(AdmissionError::UnorderedPayers)?;
     are_locks_valid.then_some(()).ok_or(AdmissionError::MalformedLocks)
+}
+
+fn check_length<T>(items: &[T], max_count: usize) -> Result<(), AdmissionError> {
+    (items.len() <= max_count).then_some(()).ok_or(AdmissionError::TooManyItems(max_count))
 }

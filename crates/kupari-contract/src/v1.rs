@@ -95,6 +95,7 @@ impl ContractState {
                 is_window_due: false,
             },
             legacy_restore: Default::default(),
+            governance: Default::default(),
         };
         Contract::from_state(membership, signer, state, transfers)
     }

@@ -6,7 +6,6 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::encoding::decode;
 use kupari_types::ledger::WalletTransfer;
 use kupari_types::{AccountId, Batch, CutEntry};
 
@@ -26,13 +25,23 @@ pub struct RestoreState {
     discarded_withdrawals: BTreeMap<AccountId, u128>,
 }
 
-/// Decodes the rest of `reader`, which is empty in a state of a format version without that field.
+/// Decodes the next field of `reader`, which has ended in a state of a format version without that field.
 pub(crate) fn decode_suffix<T: BorshDeserialize + Default>(
     reader: &mut impl Read,
 ) -> io::Result<T> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    if bytes.is_empty() { Ok(T::default()) } else { decode(&bytes) }
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.chain(reader)),
+    }
+}
+
+/// Encodes the last field of a state, unless [`decode_suffix`] can do without it.
+pub(crate) fn encode_suffix<T: BorshSerialize + Default + PartialEq>(
+    value: &T,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if *value == T::default() { Ok(()) } else { value.serialize(writer) }
 }
 
 impl Contract {

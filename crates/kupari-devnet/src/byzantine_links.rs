@@ -93,7 +93,7 @@ impl ByzantineLinks {
                         let _ = inbox.send((sender, message));
                         let Some(root) = root.filter(|_| is_endorsing.load(Relaxed)) else { continue };
                         let endorsement = endorse_root(&membership, &keys, &root);
-                        let answer = PeerMessage::from(AggregationMessage::Endorse { root, endorsement });
+                        let answer = PeerMessage::from(AggregationMessage::Endorse { root, epoch: 0, endorsement });
                         (sender, answer.get_traffic(), encode(&answer))
                     }
                 };

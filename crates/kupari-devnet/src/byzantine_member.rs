@@ -188,6 +188,7 @@ impl Coalition {
         let root = bundle.build_tree().root();
         let parse_answer = |message| match message {
             PeerMessage::Aggregation(AggregationMessage::Endorse {
+                epoch: 0,
                 root: answered,
                 endorsement,
             }) => (answered == root).then_some(Ok(endorsement)),

@@ -313,6 +313,7 @@ fn sum_funds(accounts: &AccountList) -> i128 {
     let get_funds = |account: &ledger::Account| {
         (account.settled_minor
             + account.bond_minor
+            + account.returned_bond_minor
             + account.withdrawn_minor
             + account.rewarded_minor) as i128
             - account.deposited_minor as i128

@@ -5,6 +5,7 @@ mod create;
 mod layout;
 mod ledger;
 mod manifest;
+mod membership;
 mod options;
 mod partition;
 mod ports;

@@ -5,9 +5,10 @@
 //! drift together, and the second omits an outage. So a majority of all members overrides the median
 //! if each of their clocks is later than it, or each is earlier.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Committee};
 
 /// The machine's clock counts if it is this close to the median.
 const TOLERANCE_MS: u64 = 2_000;
@@ -37,7 +38,9 @@ impl Reading {
 pub(crate) struct BlockClock {
     previous_block: Option<Reading>,
     /// By member.
-    member_readings: Vec<Option<Reading>>,
+    member_readings: BTreeMap<AccountId, Reading>,
+    /// The size of the committee.
+    member_count: usize,
     /// The upper bound that a majority of the members gave for an earlier block.
     previous_upper_bound: Option<Reading>,
 }
@@ -48,20 +51,27 @@ impl BlockClock {
         Self {
             previous_block: (block_time_ms > 0)
                 .then_some(Reading { instant, unix_ms: block_time_ms }),
-            member_readings: vec![None; member_count],
+            member_readings: BTreeMap::new(),
+            member_count,
             previous_upper_bound: None,
         }
     }
 
+    /// Takes the present `committee`, and drops the readings of other accounts.
+    pub(crate) fn set_committee(&mut self, committee: &Committee) {
+        self.member_count = committee.member_count();
+        self.member_readings.retain(|&member, _| committee.contains(member));
+    }
+
     pub(crate) fn record_reading(&mut self, member: AccountId, reading: Reading) {
-        self.member_readings[member.index()] = Some(reading);
+        self.member_readings.insert(member, reading);
     }
 
     /// Returns the time of the block that starts when the machine's clock shows `system`.
     pub(crate) fn choose_block_time(&mut self, system: Reading) -> u64 {
         let Reading { instant, unix_ms: system_ms } = system;
         let continued_ms = self.previous_block.unwrap_or(system).extrapolate_ms(instant);
-        let member_times = (self.member_readings.iter().flatten())
+        let member_times = (self.member_readings.values())
             .filter(|reading| instant - reading.instant < READING_LIFETIME)
             .map(|reading| reading.extrapolate_ms(instant));
         let mut member_times: Vec<u64> = member_times.collect();
@@ -89,7 +99,8 @@ impl BlockClock {
     /// Returns the time nearest to `time_ms` that no majority of all members is entirely before or
     /// after. `member_times` is sorted.
     fn clamp_to_majority(&mut self, time_ms: u64, member_times: &[u64], instant: Instant) -> u64 {
-        let majority_size = self.member_readings.len() / 2 + 1;
+        // A reading of a former member can arrive while the committee changes.
+        let majority_size = self.member_count.max(member_times.len()) / 2 + 1;
         let Some(lower_index) = member_times.len().checked_sub(majority_size) else {
             return time_ms;
         };

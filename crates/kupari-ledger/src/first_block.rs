@@ -36,7 +36,7 @@ pub(crate) fn needs_founders(shared: &Shared, data_directory: &Path) -> bool {
 
 /// Waits until a quorum of members has named genesis as its latest block.
 pub(crate) async fn wait_for_founders(shared: &Shared) {
-    let required_count = shared.membership.committee.quorum_size();
+    let required_count = shared.membership.get().committee.quorum_size();
     tracing::warn!(required_count, "{}", ApiError::AwaitingMembers);
     while shared.count_followers() < required_count {
         tokio::time::sleep(POLL_INTERVAL).await;

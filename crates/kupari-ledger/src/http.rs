@@ -88,7 +88,7 @@ impl Server {
 type ServerState = State<Arc<Server>>;
 
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
-    let response_pools: Arc<[Pool]> = (0..shared.membership.registry.account_count())
+    let response_pools: Arc<[Pool]> = (0..shared.membership.get().registry.account_count())
         .map(|_| Pool::new(MAX_UNREAD_RESPONSES))
         .collect();
     let server = Server {
@@ -145,7 +145,7 @@ struct NonceQuery {
 }
 
 fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> Response {
-    let body = encode(&LedgerSigned::sign(&shared.membership, &*shared.keys, statement));
+    let body = encode(&LedgerSigned::sign(shared.membership.get(), &*shared.keys, statement));
     ([(CONTENT_TYPE, BINARY)], body).into_response()
 }
 
@@ -219,8 +219,9 @@ async fn list_deposits(
     if !publication.view.contains_block(query.get_block_id()) {
         return Err(ApiError::LostBlock(query.block_height));
     }
-    let list = (publication.deposits.list_deposits(query))
-        .ok_or_else(|| create_member_error(server.shared.membership.registry.account_count()))?;
+    let list = (publication.deposits.list_deposits(query)).ok_or_else(|| {
+        create_member_error(server.shared.membership.get().registry.account_count())
+    })?;
     Ok(create_signed_response(&server.shared, list))
 }
 
@@ -228,8 +229,9 @@ async fn list_transfer_ids(
     State(server): ServerState,
     query: Result<Query<TransferIdQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let list = (server.shared.get_publication().deposits.list_transfer_ids(query?.0))
-        .ok_or_else(|| create_member_error(server.shared.membership.registry.account_count()))?;
+    let list = (server.shared.get_publication().deposits.list_transfer_ids(query?.0)).ok_or_else(
+        || create_member_error(server.shared.membership.get().registry.account_count()),
+    )?;
     Ok(create_signed_response(&server.shared, list))
 }
 
@@ -242,7 +244,7 @@ async fn list_settlements(
     query: Result<Query<SettlementQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
-    let member_count = server.shared.membership.registry.account_count();
+    let member_count = server.shared.membership.get().registry.account_count();
     if (query.member.index()) >= member_count {
         return Err(create_member_error(member_count));
     }
@@ -270,7 +272,7 @@ async fn submit_transaction(
     Extension(sender): Extension<Reader>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let max_bytes = Limits::from_membership(&server.shared.membership).max_transaction_bytes;
+    let max_bytes = Limits::from_membership(server.shared.membership.get()).max_transaction_bytes;
     let upload = Upload::new(&server.upload_memory, sender);
     let bytes = upload.read_body(body, max_bytes).await?;
     let admission = server
@@ -282,7 +284,7 @@ fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError
     let signed = decode(bytes).map_err(|error| {
         ApiError::InvalidRequest(format!("body is not an encoded transaction: {error}"))
     })?;
-    let transaction = AuthenticatedTransaction::new(&shared.membership, signed)?;
+    let transaction = AuthenticatedTransaction::new(shared.membership.get(), signed)?;
     let requested_id = transaction.get_id();
     let status = shared.lock_mempool().admit_transaction(transaction)?;
     Ok(create_signed_response(shared, StatusAnswer { requested_id, status }))

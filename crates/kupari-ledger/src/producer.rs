@@ -15,7 +15,7 @@ use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
     AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
 };
-use kupari_types::{AccountId, Cut, Digest, MemberSet, Membership};
+use kupari_types::{AccountId, Cut, Digest, LatestMembership, MemberSet, Membership};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -87,7 +87,7 @@ impl Publication {
         let heads = (!query.head_indexes.is_empty()).then(|| {
             let block = self.view.get_block_id();
             let heads = AcceptedHeads::select(block, &self.accepted, &query.head_indexes);
-            LedgerSigned::sign(&shared.membership, &*shared.keys, heads)
+            LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
         });
         UpdateAnswer { view, heads }
     }
@@ -95,7 +95,8 @@ impl Publication {
 
 /// What the block loop shares with the HTTP handlers.
 pub(crate) struct Shared {
-    pub(crate) membership: Arc<Membership>,
+    /// As of the latest publication.
+    pub(crate) membership: LatestMembership,
     pub(crate) keys: Arc<SecretKeys>,
     pub(crate) directory: DataDirectory,
     pub(crate) store: Arc<MirroredStore>,
@@ -119,7 +120,9 @@ impl Shared {
 
     /// Notes that `member` has named a block that this ledger has not lost.
     pub(crate) fn add_follower(&self, member: AccountId) {
-        self.lock_followers().insert(member);
+        if self.membership.get().committee.contains(member) {
+            self.lock_followers().insert(member);
+        }
     }
 
     /// Returns the number of members that have asked for an update since the previous block started.
@@ -207,10 +210,11 @@ impl Producer {
         let directory = storage.disk().clone();
         let store = MirroredStore::new(storage, address, &membership, &keys)?;
         let chain = Chain::load(&store, &membership, &keys).await?;
+        let membership = chain.contract.membership().clone();
         let publication = Publication::new(&membership, &keys, &chain, None)?;
         let view = publication.view.clone();
         let clock = BlockClock::new(
-            membership.registry.account_count(),
+            membership.committee.member_count(),
             view.time_ms,
             Instant::now().into(),
         );
@@ -223,7 +227,7 @@ impl Producer {
             followers: Mutex::default(),
             mempool: Mutex::new(Mempool::new(membership.clone(), view)),
             clock: Mutex::new(clock),
-            membership,
+            membership: LatestMembership::new(membership),
         };
         Ok(Self { shared: Arc::new(shared), chain, was_followed: None, is_gap_check_due: true })
     }
@@ -235,7 +239,8 @@ impl Producer {
     /// Blocks start at least one interval apart, also across a restart, and missed ones are not
     /// made up. So a window of k blocks lasts at least k intervals, which closing relies on.
     pub(crate) async fn run(mut self, data_directory: &Path) -> Result<()> {
-        let interval_ms = self.shared.membership.config.genesis().parameters.block_interval_ms;
+        let interval_ms =
+            self.shared.membership.get().config.genesis().parameters.block_interval_ms;
         let interval = Duration::from_millis(interval_ms);
         let delay =
             compute_start_delay(data_directory, &self.shared.get_publication().view, interval);
@@ -261,7 +266,9 @@ impl Producer {
     /// Continues from the blocks that another process has stored on the mirror.
     async fn reload_chain(&mut self) -> Result<()> {
         let Shared { membership, keys, store, .. } = &*self.shared;
-        self.chain = Chain::load(store, membership, keys).await?;
+        self.chain = Chain::load(store, membership.get(), keys).await?;
+        membership.update(self.chain.contract.membership());
+        let membership = self.chain.contract.membership();
         (self.was_followed, self.is_gap_check_due) = (None, true);
         tracing::warn!(
             height = self.chain.head.height,
@@ -270,7 +277,7 @@ impl Producer {
         let publication = Publication::new(membership, keys, &self.chain, None)?;
         let view = publication.view.clone();
         *self.shared.lock_clock() = BlockClock::new(
-            membership.registry.account_count(),
+            membership.committee.member_count(),
             view.time_ms,
             Instant::now().into(),
         );
@@ -287,7 +294,7 @@ impl Producer {
     /// the members need another run than those that they may have fetched.
     fn update_run(&mut self, time_ms: u64) {
         let follower_count = std::mem::take(&mut *self.shared.lock_followers()).len();
-        let is_followed = follower_count > self.shared.membership.committee.fault_tolerance();
+        let is_followed = follower_count > self.shared.membership.get().committee.fault_tolerance();
         if self.was_followed.replace(is_followed) != Some(is_followed) {
             // The snapshot includes the state of the random number generator.
             let run_id = (rand::random::<u64>() ^ time_ms).clamp(1, u64::MAX - 1);
@@ -316,9 +323,13 @@ impl Producer {
         let transfer_count = contract.transfers().len();
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
-        let block = encode(&LedgerSigned::sign(membership, &**keys, executed.block.clone()));
-        let mut files =
-            encode_settlement_files(membership, catalog, &executed, contract.accepted_cut());
+        let block = encode(&LedgerSigned::sign(membership.get(), &**keys, executed.block.clone()));
+        let mut files = encode_settlement_files(
+            contract.membership(),
+            catalog,
+            &executed,
+            contract.accepted_cut(),
+        );
         files.extend(encode_transfer_files(contract, transfer_count));
         (executed, Commit { previous: *head, state: encode_state(contract), block, files })
     }
@@ -345,7 +356,9 @@ impl Producer {
     fn publish_block(&self, executed: &ExecutedBlock, start: Instant) -> Result<()> {
         let (Shared { membership, keys, .. }, height) = (&*self.shared, executed.block.height);
         let previous = self.shared.get_publication();
-        let publication = Publication::new(membership, keys, &self.chain, Some(&previous))?;
+        membership.update(self.chain.contract.membership());
+        let publication = Publication::new(membership.get(), keys, &self.chain, Some(&previous))?;
+        self.shared.lock_clock().set_committee(&membership.get().committee);
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(executed);

@@ -58,12 +58,14 @@ pub struct RestoreSummary {
 /// place of the ledger until enough members have presented their latest blocks and their cuts.
 pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Result<RestoreSummary> {
     let (membership, keys) = config.load_identity()?;
+    let required_count = options.member_count;
     let max_count = membership.registry.account_count();
-    let required_count = options.member_count.unwrap_or(membership.committee.quorum_size());
-    ensure!(
-        (1..=max_count).contains(&required_count),
-        "the member count is {required_count}, but must be 1 to {max_count}"
-    );
+    if let Some(required_count) = required_count {
+        ensure!(
+            (1..=max_count).contains(&required_count),
+            "the member count is {required_count}, but must be 1 to {max_count}"
+        );
+    }
     // The restored chain supersedes the mirror's, so it must include all that the mirror has.
     let cloned_config = config.clone();
     tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
@@ -91,17 +93,22 @@ pub(crate) async fn finish_legacy_restore(config: &Config) -> Result<()> {
 }
 
 /// Waits until `required_count` members follow one chain, their cuts suffice to continue it, and every
-/// running node has had time to present a later block.
+/// running node has had time to present a later block. The default is a quorum of that chain's committee.
 async fn wait_for_members(
-    membership: &Membership,
+    membership: &Arc<Membership>,
     collector: &Mutex<Collector>,
-    required_count: usize,
+    required_count: Option<usize>,
 ) {
     let mut deadline = None;
     while deadline.is_none_or(|deadline| Instant::now() < deadline) {
         sleep(RECONNECT_TIME / 5).await;
         let mut collector = collector.lock().await;
-        let member_count = collector.find_main_chain().map_or(0, |chain| chain.followers.len());
+        let chain = collector.find_main_chain();
+        let roster = chain.map_or(membership.roster(), |chain| &chain.view.governance.roster);
+        let membership = membership.with_roster(roster);
+        let member_count =
+            chain.map_or(0, |chain| membership.committee.count_members(&chain.followers));
+        let required_count = required_count.unwrap_or(membership.committee.quorum_size());
         tracing::info!(member_count, required_count, "collecting the members' latest blocks");
         let heads = collector.check_heads().inspect_err(|&IncompleteCut(member)| {
             let member = membership.registry.get_name(member);

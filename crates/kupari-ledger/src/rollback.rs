@@ -85,6 +85,7 @@ impl RollbackDetector {
     ) {
         let mut blocks = self.unknown_blocks.lock().await;
         blocks.insert(member, block);
+        blocks.retain(|&reporter, _| membership.committee.contains(reporter));
         if blocks.len() > membership.committee.fault_tolerance() {
             let blocks = Vec::from_iter(blocks.values().copied());
             let _ = self.loss.set((find_min_height(&blocks), encode(&blocks)));

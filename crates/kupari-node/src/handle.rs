@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_protocol::NodeStatus;
 use kupari_protocol::api::{Request, RequestError, Response};
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, LatestMembership, Membership};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -55,7 +55,7 @@ pub struct LocalStatus {
 /// Sends requests to a running node. It stays valid across restarts of the core.
 #[derive(Clone)]
 pub struct NodeHandle {
-    membership: Arc<Membership>,
+    membership: LatestMembership,
     member: AccountId,
     replica: ReplicaId,
     calls: mpsc::Sender<Call>,
@@ -71,6 +71,8 @@ pub struct HandleBackend {
     pub calls: mpsc::Receiver<Call>,
     /// Notified when a caller has stopped waiting, which closes its [`Call::responder`].
     pub abandonment: Arc<Notify>,
+    /// Publishes the value of [`NodeHandle::membership`].
+    pub membership: LatestMembership,
     /// Publishes the value of [`NodeHandle::get_local_status`].
     pub status: watch::Sender<LocalStatus>,
     /// Publishes the value of [`NodeHandle::get_reports`].
@@ -105,7 +107,9 @@ impl NodeHandle {
         let (report_sender, reports) = watch::channel(None);
         let metrics = CoreMetrics::new();
         let abandonment = Arc::new(Notify::new());
+        let membership = LatestMembership::new(membership);
         let backend = HandleBackend {
+            membership: membership.clone(),
             abandonment: abandonment.clone(),
             calls: call_receiver,
             status: status_sender,
@@ -133,9 +137,9 @@ impl NodeHandle {
         })
     }
 
-    /// Returns the members of the network.
+    /// Returns the members of the network, as of the latest block.
     pub fn membership(&self) -> &Arc<Membership> {
-        &self.membership
+        self.membership.get()
     }
 
     /// Returns the member that this node belongs to.

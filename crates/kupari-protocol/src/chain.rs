@@ -7,6 +7,7 @@ pub(crate) mod evidence;
 pub(crate) mod fetch_queue;
 pub(crate) mod handler;
 pub(crate) mod ledger_cut;
+pub(crate) mod membership;
 pub(crate) mod message;
 pub(crate) mod named_blocks;
 pub(crate) mod pacemaker;
@@ -22,7 +23,7 @@ pub(crate) mod view_age;
 
 use std::collections::BTreeMap;
 
-use kupari_types::{AccountId, CertificateVerifier};
+use kupari_types::{AccountId, CertificateVerifier, MemberSet};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
@@ -45,6 +46,8 @@ pub(crate) struct Chain {
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub preverifier: Preverifier,
+    /// The payers whose heads the ledger cannot accept, according to the node's watcher.
+    pub unsettleable_payers: MemberSet,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
     pub refused_indexes: BTreeMap<AccountId, u64>,
     /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
@@ -60,6 +63,7 @@ impl Chain {
             conflicts: Conflicts::new(member_count),
             named_blocks: NamedBlocks::default(),
             fetch_queue: FetchQueue::default(),
+            unsettleable_payers: MemberSet::default(),
             verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
             preverifier: Preverifier::default(),
             refused_indexes: BTreeMap::new(),

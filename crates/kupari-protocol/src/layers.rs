@@ -13,6 +13,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("history", &["formats"]),
     ("step", &["safety", "tuning", "history"]),
     ("chain", &["step"]),
+    ("epochs", &["chain"]),
     ("aggregation", &["chain"]),
     ("payments", &["chain"]),
     ("access", &["payments"]),
@@ -23,7 +24,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("clients", &["access", "catch_up"]),
     ("migration", &["feed"]),
     ("watcher", &["feed"]),
-    ("leader", &["payer", "clients", "migration", "watcher"]),
+    ("leader", &["payer", "clients", "epochs", "migration", "watcher"]),
     ("node", &["leader"]),
 ];
 

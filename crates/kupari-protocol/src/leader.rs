@@ -18,8 +18,8 @@ use std::sync::Arc;
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::TimeAnswer;
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{AccountId, CutEntry, Digest, Header, Time};
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, SettlementList};
+use kupari_types::{AccountId, CutEntry, Digest, Header, MemberSet, Time};
 
 use crate::aggregation::Aggregation;
 use crate::api::{PaymentRequest, Request};
@@ -28,10 +28,12 @@ use crate::catch_up::recovery::report_due_rollback;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
 use crate::chain::ledger_cut::{keep_accepted_head, observe_update};
+use crate::chain::membership::is_committee_outdated;
 use crate::chain::named_blocks::sample_named_blocks;
 use crate::chain::seals::Seals;
 use crate::chain::view_age::{HeightBound, query_bounds};
 use crate::clients::Clients;
+use crate::epochs::Handover;
 use crate::failover::SessionTag;
 use crate::feed::Feed;
 use crate::feed::stalls::FeedStalls;
@@ -64,6 +66,7 @@ pub(crate) struct Leader {
     feed_corrector: FeedCorrector,
     failed_id_importer: FailedIdImporter,
     seals: Seals,
+    pub handover: Handover,
     clients: Clients,
     jobs: JobQueue,
     certificates: CertificateQueue,
@@ -91,6 +94,7 @@ impl Leader {
             payments: Payments::new(&step),
             payer: Payer::new(&step),
             seals: Seals::default(),
+            handover: Handover::default(),
             catch_up: CatchUp::new(&mut step),
             feed: Feed::new(&mut step),
             feed_corrector: FeedCorrector::default(),
@@ -183,6 +187,15 @@ impl Leader {
 
     pub fn keep_accepted_head(&mut self, entry: &CutEntry) {
         keep_accepted_head(&mut self.step, entry);
+    }
+
+    pub fn set_unsettleable_payers(&mut self, payers: &MemberSet) {
+        self.chain.unsettleable_payers.clone_from(payers);
+    }
+
+    /// Returns whether the roles must be built again, for the membership of the `committed` view.
+    pub fn is_outdated(&self, committed: &LedgerView) -> bool {
+        is_committee_outdated(&self.step, committed)
     }
 
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
@@ -291,6 +304,7 @@ impl Leader {
             &mut self.aggregation.ranking,
         );
         self.seals.advance(step, &self.chain, self.payer.submitter.get_outstanding(step.now_ms()));
+        self.handover.advance(step, &self.chain);
         self.catch_up.abstainer.advance(step);
         sample_named_blocks(step, &mut self.chain);
         query_bounds(step, &mut self.chain);
@@ -316,12 +330,18 @@ impl Leader {
         self.clients.held_answers.is_sole_writer = replica.is_sole_writer();
         self.clients.is_requeue_pending = replica.is_requeue_pending();
         let step = &mut self.step;
-        let actions = step.gate.release(&step.membership, replica, committed.applied_index);
+        let actions =
+            step.gate.release(&step.membership, step.member, replica, committed.applied_index);
         let has_actions = !actions.is_empty();
         for released in actions {
             match released {
-                Released::Endorsement { aggregator, root, endorsement } => {
-                    step.send(aggregator, AggregationMessage::Endorse { root, endorsement });
+                Released::Endorsement { aggregator, root, shares } => {
+                    for (epoch, endorsement) in shares {
+                        step.send(
+                            aggregator,
+                            AggregationMessage::Endorse { root, epoch, endorsement },
+                        );
+                    }
                 }
                 Released::Header(signed) => self.payer.handle_signed(
                     step,

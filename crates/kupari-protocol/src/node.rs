@@ -6,6 +6,7 @@ mod forwarder;
 mod height_poller;
 mod history_repair;
 mod ledger;
+mod membership;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -187,6 +188,7 @@ impl<H: HistoryStore> Node<H> {
         node.choose_snapshot_threshold(0);
         node.history.truncate(history_end)?;
         node.apply_committed()?;
+        node.follow_membership();
         Ok(node)
     }
 
@@ -334,6 +336,7 @@ impl<H: HistoryStore> Node<H> {
             self.replica.advance(now);
             self.update_leadership()?;
         }
+        self.follow_membership();
         self.advance_failover();
         self.update_leadership()?;
         self.watch_ledger()?;
@@ -504,7 +507,7 @@ impl<H: HistoryStore> Node<H> {
         Ok(())
     }
 
-    /// Creates or drops the leader's roles to match the replica. Uncommitted changes exist only in
+    /// Creates or drops the leader's roles to match the replica and the committee. Uncommitted changes exist only in
     /// the leader's working state, so dropping it is all that undoing them takes.
     fn update_leadership(&mut self) -> Result {
         if self.forwarder.has_open_calls() {
@@ -519,8 +522,12 @@ impl<H: HistoryStore> Node<H> {
             self.effects.extend(leader.resign());
             self.effects.push_back(Effect::SetLeading(false));
         }
+        let outdated = self.leader.take_if(|leader| leader.is_outdated(self.committed.ledger()));
+        let was_leading = outdated.is_some();
+        self.effects.extend(outdated.into_iter().flat_map(Leader::resign));
         if let Some(term) = term.filter(|_| self.leader.is_none()) {
             self.begin_leading(term)?;
+            self.effects.extend((!was_leading).then_some(Effect::SetLeading(true)));
         }
         self.set_standby(self.replica.is_standby());
         Ok(())
@@ -533,7 +540,7 @@ impl<H: HistoryStore> Node<H> {
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
         let options = StepOptions {
-            membership: self.membership.clone(),
+            membership: self.membership.with_roster(&state.ledger().governance.roster),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
             ids: IdRegistry::new(state.outbox(), &inherited_history),
@@ -551,7 +558,6 @@ impl<H: HistoryStore> Node<H> {
             leader.handle_ledger_update(update, &self.ledger_clock);
         }
         self.uplink.connected.iter().for_each(|&member| leader.handle_peer_link(member, true));
-        self.effects.push_back(Effect::SetLeading(true));
         Ok(())
     }
 
@@ -566,7 +572,11 @@ impl<H: HistoryStore> Node<H> {
                     Effect::Write(write)
                 }
                 Output::SwapWriterRecord { expected, record } => {
-                    Effect::SubmitTransaction(Transaction::SwapWriterRecord { expected, record })
+                    Effect::SubmitTransaction(Transaction::create_swap(
+                        self.replica.get_committee_version(),
+                        expected,
+                        record,
+                    ))
                 }
                 Output::ProbeSibling(replica) => Effect::ProbeSibling(replica),
                 Output::Handover { successor, impairment } => {

@@ -247,11 +247,13 @@ fn is_account_active(step: &Step) -> bool {
     step.state().ledger().get_account(step.member).status == AccountStatus::Active
 }
 
-/// Returns whether the chain must still reflect a change to the queue, or end an abstention.
+/// Returns whether the chain must still reflect a change to the queue, meet a demand, or end an abstention.
 fn is_header_required(step: &Step, chain: &Chain) -> bool {
     let state = step.state();
     let pending_height = state.outbox().pending().last().map(|pending| pending.header.block_height);
     state.outbox().has_unanchored_change()
+        || state.cut().get_index(step.member) + (state.outbox().pending().len() as u64)
+            < state.ledger().governance.get_demanded_index(step.member)
         || pending_height.unwrap_or(state.cut().get_block_height(step.member))
             < chain.named_blocks.get_target_height()
 }

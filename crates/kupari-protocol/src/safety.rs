@@ -18,6 +18,7 @@
 
 mod chains;
 mod endorsement;
+mod epochs;
 mod locked_chain;
 mod released_headers;
 mod report;
@@ -33,6 +34,7 @@ use kupari_types::{AccountId, Cut, Membership};
 
 pub(crate) use self::chains::{are_ordered_chains, is_linked_chain, iter_chains};
 pub(crate) use self::endorsement::{ChainValidation, EndorsementPermit, Refusal, Validation};
+pub(crate) use self::epochs::Marks;
 pub(crate) use self::locked_chain::LockedChain;
 pub(crate) use self::released_headers::ReleasedHeaders;
 pub(crate) use self::report::{ReportPermit, select_candidates};

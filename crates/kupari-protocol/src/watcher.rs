@@ -93,6 +93,7 @@ enum Reason {
     Request,
     Challenge,
     Seal,
+    Handover,
 }
 
 /// See the [module documentation](self).
@@ -112,7 +113,9 @@ pub struct Watcher {
     /// No challenge is due before this block.
     next_challenge_height: u64,
     /// Indexed by [`Reason`].
-    tasks: [Option<Task>; 4],
+    tasks: [Option<Task>; 5],
+    /// By payer, the indexes that finish the task of [`Reason::Handover`].
+    handover_indexes: Vec<u64>,
     is_requested: bool,
     deadline_ms: u64,
     status: SettlementStatus,
@@ -144,6 +147,7 @@ impl Watcher {
             had_new_checkpoint: false,
             next_challenge_height: 0,
             tasks: Default::default(),
+            handover_indexes: Vec::new(),
             is_requested: false,
             deadline_ms: u64::MAX,
             status: SettlementStatus::default(),
@@ -155,6 +159,16 @@ impl Watcher {
             missing_lock_heights: BTreeMap::new(),
             missing_proof_height: None,
         }
+    }
+
+    /// Takes the `membership` of the view that the next call of [`Watcher::advance`] gets.
+    pub fn set_membership(&mut self, membership: &Arc<Membership>) {
+        self.membership = membership.clone();
+    }
+
+    /// Returns the payers whose heads the ledger cannot accept.
+    pub fn unsettleable_payers(&self) -> &MemberSet {
+        &self.unsettleable_payers
     }
 
     /// Takes the accepted heads of a ledger update, whoever asked for them.
@@ -321,6 +335,7 @@ impl Watcher {
         self.watch_interval(state, &outflows, view);
         self.watch_checkpoints(&outflows, view);
         self.watch_seals(state, &outflows, view);
+        self.watch_handover(state, &outflows, view);
         if self.recent_outflows.len() == STALENESS_GRACE_VIEWS {
             self.recent_outflows.pop_front();
         }
@@ -416,6 +431,32 @@ impl Watcher {
             is_urgent: true,
             ..earlier_task.unwrap_or_else(|| self.create_task(outflows, view.height))
         });
+    }
+
+    /// Reports and demands wait for indexes, so during a handover a header without payments needs a
+    /// checkpoint too. Each finished task starts the next.
+    fn watch_handover(
+        &mut self,
+        state: &impl SettlementState,
+        outflows: &Outflows,
+        view: &LedgerView,
+    ) {
+        let governance = &view.governance;
+        let has_stopped = governance.roster.is_joint() && view.height > governance.epoch_height;
+        let is_reached = |indexes: &[u64]| {
+            (0..).map(AccountId).zip(indexes).all(|(payer, &index)| {
+                index <= view.get_account(payer).accepted_index
+                    || self.unsettleable_payers.contains(payer)
+            })
+        };
+        if has_stopped && !is_reached(&self.handover_indexes) {
+            return;
+        }
+        let payers = self.membership.registry.accounts().filter(|_| has_stopped);
+        let indexes = Vec::from_iter(payers.map(|payer| state.cut().get_index(payer)));
+        self.tasks[Reason::Handover as usize] =
+            (!is_reached(&indexes)).then(|| self.create_task(outflows, view.height));
+        self.handover_indexes = indexes;
     }
 
     fn create_task(&self, outflows: &Outflows, start_height: u64) -> Task {

@@ -1,31 +1,16 @@
 //! What a node of a pair exchanges with the other members, which hold its register.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use kupari_types::ledger::WitnessRequest;
 use kupari_types::ledger::WriterRecord;
-
-/// What a node of a pair asks of the witnesses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum WitnessRequest {
-    /// Promise this ballot.
-    Prepare(u64),
-    /// Promise the ballot of this record, and keep the record.
-    Store(WriterRecord),
-}
-
-impl WitnessRequest {
-    /// Returns the ballot that the request asks the witnesses to promise.
-    pub fn get_ballot(&self) -> u64 {
-        match self {
-            Self::Prepare(ballot) | Self::Store(WriterRecord { ballot, .. }) => *ballot,
-        }
-    }
-}
 
 /// The merged replies of a quorum of witnesses, each made after it had stored `request`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WitnessQuorum {
     /// The request that they answer.
     pub request: WitnessRequest,
+    /// The number of changes of the committee before the one that has replied.
+    pub committee_version: u32,
     /// Whether the quorum counts without the ledger.
     pub is_complete: bool,
     /// The highest ballot that any of them has promised.

@@ -16,7 +16,7 @@ use kupari_protocol::api::MissingRange;
 use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::LedgerView;
 use kupari_types::{
-    AccountId, Certificate, Cut, Digest, Generation, Header, MemberSet, Membership,
+    AccountId, Certificate, Cut, Digest, Epoch, Generation, Header, MemberSet, Membership,
 };
 
 pub(crate) use self::chains::Chains;
@@ -25,15 +25,18 @@ use crate::report::{Outcome, require, violation};
 use crate::simulation::BOND;
 
 /// A bundle that some member proposed.
+#[derive(Clone)]
 struct Proposal {
     root: Digest,
+    epoch: Epoch,
     headers: Vec<(Header, Digest)>,
     honest_endorsers: MemberSet,
 }
 
 pub(crate) struct Checker {
     membership: Arc<Membership>,
-    quorum_size: usize,
+    /// By member, the epoch below which its report on a handover has promised to sign nothing.
+    pub stopped_epochs: BTreeMap<AccountId, Epoch>,
     fault_tolerance: usize,
     pub byzantine: MemberSet,
     /// Honest members that lost acknowledged writes on every disk.
@@ -65,7 +68,7 @@ impl Checker {
             |member: &AccountId| !config.members[member.index()].behaviors.is_empty();
         Self {
             membership: membership.clone(),
-            quorum_size: (member_count + fault_tolerance) / 2 + 1,
+            stopped_epochs: BTreeMap::new(),
             fault_tolerance,
             byzantine: membership.registry.accounts().filter(is_byzantine).collect(),
             rolled_back: MemberSet::default(),
@@ -121,16 +124,31 @@ impl Checker {
         };
         self.chains.observe_batches(&bundle.batches);
         let root = bundle.build_tree().root();
-        let message = Certificate::get_endorsed_message(&self.membership, &root);
+        let headers = bundle.batches.iter().map(|batch| (batch.header().clone(), *batch.digest()));
+        let headers = Vec::from_iter(headers);
+        (0..=self.membership.epoch()).for_each(|epoch| self.add_proposal(root, epoch, &headers));
+    }
+
+    fn add_proposal(&mut self, root: Digest, epoch: Epoch, headers: &[(Header, Digest)]) {
+        let message = Certificate::get_epoch_message(&self.membership, epoch, &root);
         self.proposals.entry(message).or_insert_with(|| Proposal {
             root,
-            headers: bundle
-                .batches
-                .iter()
-                .map(|batch| (batch.header().clone(), *batch.digest()))
-                .collect(),
+            epoch,
+            headers: headers.to_vec(),
             honest_endorsers: MemberSet::default(),
         });
+    }
+
+    /// Takes the roster of `view`. Any earlier bundle may be endorsed in a new epoch.
+    fn follow_roster(&mut self, view: &LedgerView) {
+        let earlier_epoch = self.membership.epoch();
+        self.membership = self.membership.with_roster(&view.governance.roster);
+        for epoch in earlier_epoch + 1..=self.membership.epoch() {
+            let proposals = self.proposals.values().filter(|proposal| proposal.epoch == 0);
+            for proposal in Vec::from_iter(proposals.cloned()) {
+                self.add_proposal(proposal.root, epoch, &proposal.headers);
+            }
+        }
     }
 
     /// Records that the honest `endorser` signed `message`, and returns the endorsed headers.
@@ -162,9 +180,23 @@ impl Checker {
                 None => conflicts.push((*digest, MemberSet::from_iter([endorser]))),
             }
         }
-        if proposal.honest_endorsers.insert(endorser)
-            && proposal.honest_endorsers.len() + self.byzantine.len() == self.quorum_size
-        {
+        require!(
+            self.stopped_epochs.get(&endorser).is_none_or(|&epoch| epoch <= proposal.epoch),
+            ConflictingEndorsements,
+            "member {endorser} signed epoch {} after its report",
+            proposal.epoch
+        );
+        let committees = self.membership.find_committees(proposal.epoch).expect("a known epoch");
+        let has_quorum = |endorsers: &MemberSet| {
+            committees.iter().all(|committee| {
+                let signer_count =
+                    committee.count_members(endorsers) + committee.count_members(&self.byzantine);
+                2 * signer_count > committee.member_count() + committee.fault_tolerance()
+            })
+        };
+        let had_quorum = has_quorum(&proposal.honest_endorsers);
+        proposal.honest_endorsers.insert(endorser);
+        if !had_quorum && has_quorum(&proposal.honest_endorsers) {
             tracing::info!(root = ?proposal.root, "a quorum has endorsed");
             for (header, _) in &proposal.headers {
                 let is_honest = !self.byzantine.contains(header.payer);
@@ -193,6 +225,7 @@ impl Checker {
     /// Checks the ledger after a block against the certified chains.
     pub fn check_ledger(&mut self, view: &LedgerView, accepted: &Cut) -> Outcome {
         self.ledger_height = view.height;
+        self.follow_roster(view);
         for payer in self.membership.registry.accounts() {
             if let Some(entry) =
                 accepted.get_entry(payer).filter(|entry| entry.head.header().is_seal())
@@ -218,6 +251,7 @@ impl Checker {
                 "member {member} received {inflow} and paid {outflow}, but has {account:?}"
             );
             deposit_sum += account.deposited + u128::from(BOND);
+            held_sum += u128::from(view.get_returned_bond(&self.membership, member));
             held_sum +=
                 account.settled + account.withdrawn + account.rewarded + u128::from(account.bond);
         }

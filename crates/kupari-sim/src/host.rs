@@ -144,7 +144,8 @@ impl Simulation {
             seed: self.rng.random(),
             tuning: self.config.tuning.clone(),
         };
-        let (signer, membership) = (RecordingSigner::new(host.member), self.membership.clone());
+        let (signer, membership) =
+            (RecordingSigner::new(host.member), self.membership.with_roster(&Arc::default()));
         let DiskImage { log, history, witness_table } = host.disk.durable.clone();
         let now = host.read_clocks(now_ms, now_ms);
         let mut node =

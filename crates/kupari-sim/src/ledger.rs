@@ -82,6 +82,7 @@ impl Simulation {
     pub fn publish_block(&mut self) -> Outcome {
         let executed = self.ledger.server.produce_block(self.read_ledger_clock());
         self.ledger.storage.commit_block(&executed.block, self.ledger.server.contract());
+        self.membership = self.ledger.server.contract().membership().clone();
         self.ledger.signature = sign_view(&self.membership, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
         self.ledger.settlements.record_block(&self.membership, &executed, accepted);
@@ -157,6 +158,9 @@ impl Simulation {
 
     /// Sends `transaction` as the operator of `sender` would.
     pub fn submit_as_member(&mut self, sender: AccountId, transaction: Transaction) {
+        if let Transaction::ReportHandover { epoch, .. } = transaction {
+            self.checker.stopped_epochs.insert(sender, epoch);
+        }
         let event = Event::SubmitTransaction(Box::new(self.sign_transaction(sender, transaction)));
         self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
     }
@@ -172,7 +176,9 @@ impl Simulation {
         // A pair may lose its compare-and-swap, and a `RequestSeal` may be too early.
         let must_succeed = !matches!(
             signed.transaction,
-            Transaction::SwapWriterRecord { .. } | Transaction::RequestSeal { .. }
+            Transaction::SwapWriterRecord { .. }
+                | Transaction::SwapWitnessedRecord { .. }
+                | Transaction::RequestSeal { .. }
         );
         match self.ledger.server.submit_transaction(signed) {
             Ok(status) if is_honest && must_succeed => {

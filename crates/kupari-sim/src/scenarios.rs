@@ -6,6 +6,7 @@ mod byzantine_members;
 mod clients;
 mod clocks;
 mod decoders;
+mod epochs;
 mod failover;
 mod feeds;
 mod ledger_cut;

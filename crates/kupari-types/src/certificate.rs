@@ -4,17 +4,17 @@ mod ancestry;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read, Write};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::SignedHeader;
 use crate::crypto::{Endorsement, Signature, Signer};
 use crate::{Batch, Digest, Domain, Header, MemberSet, Membership, MerkleProof, MerkleTree};
+use crate::{Epoch, SignedHeader};
 
-/// Identifies the committee in every endorsement. Reserved for membership changes.
-const COMMITTEE_ID: u64 = 0;
-
+/// Precedes the epoch of a certificate, unless that is 0. No signer bitmap has this length.
+const EPOCH_MARKER: [u8; 4] = [0xfe, 0xff, 0xff, 0xff];
 /// Takes the place of the length of a signer bitmap in a certificate of the ledger.
 const LEDGER_MARKER: [u8; 4] = [0xff; 4];
 /// Takes the place of the payer's signature in a head that the ledger certifies.
@@ -25,6 +25,8 @@ const NO_SIGNATURE: Signature = Signature([0; 64]);
 pub struct Certificate {
     /// The Merkle root over the digests of the certified headers.
     pub root: Digest,
+    /// The epoch that the endorsements name.
+    pub epoch: Epoch,
     /// The members whose endorsements are in `aggregate`.
     pub signers: MemberSet,
     /// The sum of their endorsements.
@@ -62,6 +64,8 @@ pub struct Head {
 pub enum CertificateError {
     #[error("certificate has {signer_count} signers, but the quorum is {quorum_size}")]
     NoQuorum { signer_count: usize, quorum_size: usize },
+    #[error("certificate is of epoch {0}, whose committees are not known")]
+    UnknownEpoch(Epoch),
     #[error("aggregate signature of the certificate is invalid")]
     InvalidAggregate,
     #[error("ledger's signature of the certificate is invalid")]
@@ -75,9 +79,9 @@ pub enum CertificateError {
 }
 
 impl Certificate {
-    /// Returns the certificate in which `aggregate` is the endorsement of `root` by `signers`.
+    /// Returns the certificate of epoch 0 in which `aggregate` is the endorsement of `root` by `signers`.
     pub fn new(root: Digest, signers: MemberSet, aggregate: Endorsement) -> Self {
-        Self { root, signers, aggregate, ledger_signature: None }
+        Self { root, epoch: 0, signers, aggregate, ledger_signature: None }
     }
 
     fn from_ledger_signature(root: Digest, signature: Signature) -> Self {
@@ -93,7 +97,8 @@ impl Certificate {
     pub(crate) fn write_signatures(&self, writer: &mut impl Write) -> io::Result<()> {
         match self.ledger_signature {
             Some(signature) => (LEDGER_MARKER, signature).serialize(writer),
-            None => (&self.signers, self.aggregate).serialize(writer),
+            None if self.epoch == 0 => (&self.signers, self.aggregate).serialize(writer),
+            None => (EPOCH_MARKER, self.epoch, &self.signers, self.aggregate).serialize(writer),
         }
     }
 
@@ -103,13 +108,26 @@ impl Certificate {
         if prefix == LEDGER_MARKER {
             return Ok(Self::from_ledger_signature(root, Signature::deserialize_reader(reader)?));
         }
+        if prefix == EPOCH_MARKER {
+            let (epoch, signers, aggregate) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self {
+                epoch: NonZeroU32::get(epoch),
+                ..Self::new(root, signers, aggregate)
+            });
+        }
         let (signers, aggregate) = BorshDeserialize::deserialize_reader(&mut prefix.chain(reader))?;
         Ok(Self::new(root, signers, aggregate))
     }
 
-    /// Returns the message that a member signs to endorse the bundle with this `root`.
+    /// Returns the message that a member signs to endorse the bundle with this `root` in the latest epoch.
     pub fn get_endorsed_message(membership: &Membership, root: &Digest) -> Digest {
-        Digest::compute(Domain::Endorsement, &(membership.config.network_id(), COMMITTEE_ID, root))
+        Self::get_epoch_message(membership, membership.epoch(), root)
+    }
+
+    /// Like [`Certificate::get_endorsed_message`], for any `epoch`.
+    pub fn get_epoch_message(membership: &Membership, epoch: Epoch, root: &Digest) -> Digest {
+        let message = (membership.config.network_id(), u64::from(epoch), root);
+        Digest::compute(Domain::Endorsement, &message)
     }
 
     /// Checks the signer count and the aggregate, which costs one pairing check.
@@ -119,7 +137,7 @@ impl Certificate {
 
     fn verify_all(certificates: &[&Self], membership: &Membership) -> Result<(), CertificateError> {
         let mut items = Vec::with_capacity(certificates.len());
-        for Self { root, signers, aggregate, ledger_signature } in certificates {
+        for Self { root, epoch, signers, aggregate, ledger_signature } in certificates {
             if let Some(signature) = ledger_signature {
                 let message = Self::get_ledger_message(membership, root);
                 if !membership.config.genesis().ledger_key.verify(&message, signature) {
@@ -127,11 +145,19 @@ impl Certificate {
                 }
                 continue;
             }
-            let (signer_count, quorum_size) = (signers.len(), membership.committee.quorum_size());
-            if signer_count < quorum_size {
-                return Err(CertificateError::NoQuorum { signer_count, quorum_size });
+            let committees = membership.find_committees(*epoch);
+            let committees = committees.ok_or(CertificateError::UnknownEpoch(*epoch))?;
+            if !signers.iter().all(|signer| committees.iter().any(|it| it.contains(signer))) {
+                return Err(CertificateError::InvalidAggregate);
             }
-            items.push((signers, Self::get_endorsed_message(membership, root), *aggregate));
+            for committee in committees {
+                let (signer_count, quorum_size) =
+                    (committee.count_members(signers), committee.quorum_size());
+                if signer_count < quorum_size {
+                    return Err(CertificateError::NoQuorum { signer_count, quorum_size });
+                }
+            }
+            items.push((signers, Self::get_epoch_message(membership, *epoch, root), *aggregate));
         }
         let is_valid = membership.registry.verifier().verify_aggregates(&items);
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
@@ -247,6 +273,13 @@ impl CertificateVerifier {
     /// Creates a verifier that remembers at most `capacity` certificates.
     pub fn new(membership: Arc<Membership>, capacity: usize) -> Self {
         Self { membership, verified: HashSet::new(), capacity, pairing_count: 0 }
+    }
+
+    /// Takes the epochs of `membership`, if it has later ones. What was valid stays valid.
+    pub fn update_membership(&mut self, membership: &Arc<Membership>) {
+        if membership.roster().is_later_than(self.membership.roster()) {
+            self.membership = membership.clone();
+        }
     }
 
     /// Returns the number of unknown certificates that it has checked.

@@ -166,6 +166,11 @@ impl PublicKey {
             .is_ok_and(|key| key.verify(&signature, &message.0).is_ok())
     }
 
+    /// Returns whether this is a point for which only the holder of a secret can sign.
+    pub fn is_valid(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some() && !self.has_small_order()
+    }
+
     /// Returns whether anyone can sign for this key. Under ZIP 215 the signature (R = identity,
     /// s = 0) is valid, for any message, exactly when the key has small order.
     pub(crate) fn has_small_order(&self) -> bool {

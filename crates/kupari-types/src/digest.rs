@@ -45,6 +45,8 @@ pub enum Domain {
     LedgerTime = 31,
     LedgerTransferIds = 34,
     GenesisConfirmation = 35,
+    LedgerRoster = 36,
+    OwnerRequest = 37,
     Bundle = 40,
     RelayRanking = 41,
     BundleShard = 42,

@@ -3,7 +3,9 @@
 pub mod api;
 mod credential;
 mod fraud_proof;
+mod governance;
 mod lineage;
+mod owner;
 mod settlement;
 mod signed;
 mod update;
@@ -18,7 +20,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::credential::Credential;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
+pub use self::governance::{
+    DEMAND_BLOCK_COUNT, Demand, Governance, MAX_DEMAND_COUNT, Owner, READY_BLOCK_COUNT, Tally,
+};
 pub use self::lineage::{BlockId, Lineage};
+pub use self::owner::{MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
 pub use self::settlement::{
     DAY_MS, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount,
     SettledPair, Settlement, SettlementBlock, SettlementList,
@@ -30,8 +36,10 @@ pub use self::update::{
     AcceptedHeads, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer, UpdateQuery,
 };
 pub use self::view::{BlockStamp, LedgerView};
-pub use self::writer_record::{ClaimKind, WriterRecord};
-use crate::{AccountId, Batch, CutEntry, Digest, Generation, Header, MemberSet, SignedHeader};
+pub use self::writer_record::{ClaimKind, SignedRequest, WitnessRequest, WriterRecord};
+use crate::{
+    AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, MemberSet, SignedHeader,
+};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
@@ -93,7 +101,7 @@ pub struct AccountView {
 /// What the ledger has collected for a seal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealView {
-    /// The block that started the seal.
+    /// The block that started the seal, or that gave a demanded seal its deadline.
     pub start_height: u64,
     /// The members that have reported.
     pub reporters: MemberSet,
@@ -189,7 +197,7 @@ pub enum Transaction {
         /// Minor units.
         amount: u64,
     },
-    /// Starts closing the sender's account.
+    /// Starts closing the sender's account, unless that has a separate owner key.
     CloseAccount,
     /// Has no effect. Only release 0.1.0 sent it.
     Reconfigure {
@@ -205,7 +213,8 @@ pub enum Transaction {
         /// Minor units.
         amount: u64,
     },
-    /// Replaces the sender's [`AccountView::writer_record`], if that is `expected`.
+    /// Replaces the sender's [`AccountView::writer_record`], if that is `expected` and the
+    /// committee has never changed.
     SwapWriterRecord {
         /// The record that the sender read.
         expected: WriterRecord,
@@ -238,4 +247,42 @@ pub enum Transaction {
         /// Minor units.
         amount: u64,
     },
+    /// Executes an owner's request. Its own signature authorizes it, so it needs no sender.
+    Owner(SignedOwnerRequest),
+    /// States that the sender could endorse and report, so that a handover that waits may start.
+    Ready,
+    /// States that the sender signs no epoch below the joint `epoch` any more, and that the accepted cut
+    /// or a seal covers whatever it has signed in those.
+    ReportHandover {
+        /// The joint epoch.
+        epoch: Epoch,
+        /// What the sender holds as a witness, by pair, if the committee changes.
+        requests: Vec<(AccountId, SignedRequest)>,
+    },
+    /// Asks for a seal of each payer whose accepted head does not reach its header in time.
+    DemandSeals(Vec<SignedHeader>),
+    /// A `SwapWriterRecord` after the committee has changed.
+    SwapWitnessedRecord {
+        /// The [`Membership::get_committee_version`](crate::Membership::get_committee_version) of
+        /// the witnesses that have replied. It must be the present one.
+        committee_version: u32,
+        /// The record that the sender read.
+        expected: WriterRecord,
+        /// A higher record.
+        record: WriterRecord,
+    },
+}
+
+impl Transaction {
+    /// Returns the swap of `expected` for `record`, which rests on the witnesses of `committee_version`.
+    pub fn create_swap(
+        committee_version: u32,
+        expected: WriterRecord,
+        record: WriterRecord,
+    ) -> Self {
+        match committee_version {
+            0 => Self::SwapWriterRecord { expected, record },
+            _ => Self::SwapWitnessedRecord { committee_version, expected, record },
+        }
+    }
 }

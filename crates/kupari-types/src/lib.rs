@@ -57,7 +57,9 @@ pub use header::{
 pub use iso_account::{MAX_ACCOUNT_ID_CHARS, format_account_id};
 pub use log_position::{Position, Term};
 pub use member_set::MemberSet;
-pub use membership::{AccountRegistry, Committee, Membership, NetworkConfig};
+pub use membership::{
+    AccountRegistry, Committee, Epoch, LatestMembership, Membership, NetworkConfig, Roster,
+};
 pub use merkle::{MerkleProof, MerkleTree};
 pub use rate::RateLimit;
 pub use receipt::{MAX_RECEIPT_BYTES, PaymentProof, Receipt, ReceiptError, Transfer};

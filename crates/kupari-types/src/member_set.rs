@@ -20,6 +20,15 @@ impl MemberSet {
         was_absent
     }
 
+    /// Removes `member`. Returns whether it was present.
+    pub fn remove(&mut self, member: AccountId) -> bool {
+        let was_present = self.contains(member);
+        if was_present {
+            *self = self.iter().filter(|&other| other != member).collect();
+        }
+        was_present
+    }
+
     /// Returns whether `member` is in the set.
     pub fn contains(&self, member: AccountId) -> bool {
         self.0.get(member.index() / 8).is_some_and(|byte| byte >> (member.0 % 8) & 1 == 1)

@@ -2,23 +2,32 @@
 
 mod committee;
 mod config;
+mod latest;
 mod registry;
+mod roster;
+
+use std::sync::Arc;
 
 pub use self::committee::Committee;
 pub use self::config::NetworkConfig;
+pub use self::latest::LatestMembership;
 pub use self::registry::AccountRegistry;
+pub use self::roster::{Epoch, Roster};
 use crate::crypto::{PublicKeys, Verifier};
-use crate::{Genesis, GenesisError};
+use crate::{AccountId, Genesis, GenesisError, MemberSet};
 
-/// A network's configuration, accounts and committee.
-#[non_exhaustive]
+/// A network's configuration, accounts and committees, as of one [`Roster`].
+#[derive(Clone)]
 pub struct Membership {
     /// What never changes.
     pub config: NetworkConfig,
     /// Everybody who pays or is paid. Cuts, views and the feed range over these.
     pub registry: AccountRegistry,
-    /// The accounts that endorse. Quorums, aggregators and relays range over these.
+    /// The accounts that endorse. Quorums, aggregators and relays range over these. During a handover
+    /// it is the old committee, and a certificate needs [more](Self::has_quorum).
     pub committee: Committee,
+    founders: Committee,
+    roster: Arc<Roster>,
 }
 
 impl Membership {
@@ -55,7 +64,75 @@ impl Membership {
     ) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let registry = AccountRegistry::new(&genesis, verifier);
-        let committee = Committee::new(registry.accounts().collect());
-        Ok(Self { config: NetworkConfig::new(genesis), registry, committee })
+        let founders = Committee::new(&registry.accounts().collect(), 0).expect("has a member");
+        let (config, committee) = (NetworkConfig::new(genesis), founders.clone());
+        Ok(Self { config, registry, committee, founders, roster: Arc::default() })
+    }
+
+    /// Returns the membership as of `roster`, which the ledger has signed.
+    pub fn with_roster(self: &Arc<Self>, roster: &Arc<Roster>) -> Arc<Self> {
+        if self.roster == *roster && self.committee == *self.get_current_committee() {
+            return self.clone();
+        }
+        let mut membership = Self { roster: roster.clone(), ..Self::clone(self) };
+        membership.committee = membership.get_current_committee().clone();
+        Arc::new(membership)
+    }
+
+    /// Returns the changes since genesis.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// Returns the latest epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.roster.epoch()
+    }
+
+    fn iter_committees(&self) -> impl Iterator<Item = &Committee> + Clone {
+        [&self.founders].into_iter().chain(self.roster.committees())
+    }
+
+    /// Returns the old and the new committee of `epoch`, which are equal unless it is joint. Returns
+    /// `None` for an epoch that has not started.
+    pub fn find_committees(&self, epoch: Epoch) -> Option<[&Committee; 2]> {
+        let find_committee = |number: Epoch| self.iter_committees().nth(number as usize);
+        let committees = [find_committee(epoch / 2)?, find_committee(epoch.div_ceil(2))?];
+        (epoch <= self.epoch()).then_some(committees)
+    }
+
+    /// Returns the old and the new committee of the latest epoch.
+    pub fn get_latest_committees(&self) -> [&Committee; 2] {
+        self.find_committees(self.epoch()).expect("the latest epoch has started")
+    }
+
+    /// Returns the committee that reports, votes and witnesses according to the roster.
+    pub fn get_current_committee(&self) -> &Committee {
+        self.get_latest_committees()[0]
+    }
+
+    /// Returns the number of finished handovers that changed the committee.
+    pub fn get_committee_version(&self) -> u32 {
+        self.count_changes(self.epoch() / 2)
+    }
+
+    /// Like [`Membership::get_committee_version`], with the handover that is under way.
+    pub fn get_next_committee_version(&self) -> u32 {
+        self.count_changes(self.epoch().div_ceil(2))
+    }
+
+    fn count_changes(&self, handover_count: u32) -> u32 {
+        let pairs = self.iter_committees().zip(self.roster.committees());
+        pairs.take(handover_count as usize).filter(|(old, new)| old != new).count() as u32
+    }
+
+    /// Returns whether the endorsements of `account` count in `epoch`.
+    pub fn is_endorser(&self, epoch: Epoch, account: AccountId) -> bool {
+        self.find_committees(epoch).is_some_and(|both| both.iter().any(|it| it.contains(account)))
+    }
+
+    /// Returns whether `signers` include a quorum of each committee of `epoch`.
+    pub fn has_quorum(&self, epoch: Epoch, signers: &MemberSet) -> bool {
+        self.find_committees(epoch).is_some_and(|both| both.iter().all(|it| it.has_quorum(signers)))
     }
 }

@@ -21,6 +21,7 @@ mod fault_test;
 mod genesis;
 mod keys;
 mod ledger;
+mod member;
 mod node;
 mod pay;
 mod payments;
@@ -88,6 +89,9 @@ pub enum Command {
     Deposit(deposit::Args),
     /// Close the member's account, which takes its funds out with nobody's help.
     Close(close::Args),
+    /// Leave the network, vote on its members, or manage the owner key.
+    #[command(subcommand)]
+    Member(member::Args),
     /// Export, verify or import the receipt of a payment.
     Receipt(receipt::Args),
     /// Run one of a member's nodes.
@@ -144,6 +148,7 @@ impl Command {
             Self::Challenge(args) => challenge::run(args),
             Self::Deposit(args) => deposit::run(args),
             Self::Close(args) => close::run(args),
+            Self::Member(args) => member::run(args),
             Self::Receipt(args) => receipt::run(args),
             Self::Node(args) => node::run(args),
             Self::Ledger(args) => ledger::run(args),

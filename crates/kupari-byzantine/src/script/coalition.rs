@@ -33,7 +33,7 @@ impl Coalition {
     ) -> Result<()> {
         let bundle_root = signed.create_bundle().build_tree().root();
         let parse_share = |message| match message {
-            PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }) => {
+            PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement, .. }) => {
                 (root == bundle_root).then_some(endorsement)
             }
             _ => None,

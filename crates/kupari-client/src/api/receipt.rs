@@ -1,8 +1,10 @@
 //! Receipts as JSON.
 
+use std::sync::Arc;
+
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Currency, Membership, Receipt};
+use kupari_types::{Currency, Membership, Receipt, Roster};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -70,6 +72,8 @@ fn deserialize_details<'de, D: Deserializer<'de>>(
 pub enum ReceiptDocumentError {
     #[error("proof is not an encoded receipt")]
     MalformedProof,
+    #[error("the committees in proof lack the signature of this network's ledger")]
+    InvalidRoster,
     #[error("network_id is not the hash of this genesis file")]
     OtherNetwork,
     #[error("{0} does not match proof")]
@@ -82,12 +86,17 @@ impl ReceiptDocumentError {
     /// Returns the name of the field that is wrong.
     pub fn get_field(self) -> &'static str {
         match self {
-            Self::MalformedProof => "proof",
+            Self::MalformedProof | Self::InvalidRoster => "proof",
             Self::OtherNetwork => "network_id",
             Self::Mismatch(field) => field,
             Self::AlteredJson => "body",
         }
     }
+}
+
+/// A proof ends with the `roster`, once the membership has changed.
+fn encode_proof(receipt: &Receipt, roster: &Roster) -> Vec<u8> {
+    if *roster == Roster::default() { encode(receipt) } else { encode(&(receipt, roster)) }
 }
 
 impl ReceiptDocument {
@@ -111,7 +120,7 @@ impl ReceiptDocument {
             reference: transfer.remittance.map(|remittance| remittance.reference.clone()),
             details: Some(RemittanceDetails::new(transfer.remittance))
                 .filter(|details| *details != RemittanceDetails::default()),
-            proof: BASE64_STANDARD.encode(encode(receipt)),
+            proof: BASE64_STANDARD.encode(encode_proof(receipt, membership.roster())),
         })
     }
 
@@ -127,13 +136,36 @@ impl ReceiptDocument {
         if actual == expected { Ok(()) } else { Err(ReceiptDocumentError::AlteredJson) }
     }
 
+    fn split_proof(&self) -> Result<(Receipt, Option<Roster>), ReceiptDocumentError> {
+        let bytes =
+            BASE64_STANDARD.decode(&self.proof).or(Err(ReceiptDocumentError::MalformedProof))?;
+        let with_roster = || decode(&bytes).map(|(receipt, roster)| (receipt, Some(roster)));
+        let parts = decode(&bytes).map(|receipt| (receipt, None)).or_else(|_| with_roster());
+        parts.or(Err(ReceiptDocumentError::MalformedProof))
+    }
+
+    /// Returns `membership` with the committees in `proof`, which the ledger has signed, if those are later.
+    pub fn extend_membership(
+        &self,
+        membership: &Arc<Membership>,
+    ) -> Result<Arc<Membership>, ReceiptDocumentError> {
+        match self.split_proof()?.1 {
+            Some(roster) if !roster.verify(&membership.config) => {
+                Err(ReceiptDocumentError::InvalidRoster)
+            }
+            Some(roster) if roster.extends(membership.roster()) => {
+                Ok(membership.with_roster(&roster.into()))
+            }
+            _ => Ok(membership.clone()),
+        }
+    }
+
     /// Decodes `proof` and checks that every other field matches it. The document is proven only
     /// once [`Receipt::verify`] has also succeeded on the result.
     pub fn decode_proof(&self, membership: &Membership) -> Result<Receipt, ReceiptDocumentError> {
-        use ReceiptDocumentError::{MalformedProof, Mismatch, OtherNetwork};
+        use ReceiptDocumentError::{Mismatch, OtherNetwork};
 
-        let bytes = BASE64_STANDARD.decode(&self.proof).map_err(|_| MalformedProof)?;
-        let receipt = decode(&bytes).map_err(|_| MalformedProof)?;
+        let (receipt, _) = self.split_proof()?;
         let expected = Self::describe_payment(membership, &receipt, self.sequence)
             .ok_or(Mismatch("sequence"))?;
         let checks = [

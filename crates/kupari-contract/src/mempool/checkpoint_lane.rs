@@ -138,9 +138,11 @@ impl CheckpointLane {
 
 /// Bounds the work of executing `checkpoint` after `view`, whether or not it is valid.
 fn estimate_work(checkpoint: &AuthenticatedTransaction, view: &LedgerView) -> usize {
-    let Transaction::SubmitCheckpoint { entries, .. } = &checkpoint.signed.transaction else {
+    let entries = match &checkpoint.signed.transaction {
+        Transaction::SubmitCheckpoint { entries, .. } => entries,
+        Transaction::ReportHandover { requests, .. } => return 1 + requests.len(),
         // It has overflowed from the seal lane, and has at most one head.
-        return HEAD_WORK + MAX_LOCKED_HEADERS;
+        _ => return HEAD_WORK + MAX_LOCKED_HEADERS,
     };
     let is_ahead = |entry: &&CutEntry| {
         entry.head.header().index > view.get_account(entry.payer()).accepted_index

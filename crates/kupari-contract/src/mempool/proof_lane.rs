@@ -92,7 +92,9 @@ impl ProofLane {
         self.queue.drain(..fitting_count).collect()
     }
 
-    pub(super) fn reset_quotas(&mut self) {
+    pub(super) fn finish_block(&mut self, membership: &Arc<Membership>) {
+        self.membership = membership.clone();
+        self.verifier.update_membership(membership);
         self.failure_counts.clear();
     }
 }

@@ -174,12 +174,22 @@ impl Fixture {
     /// Produces one block, and checks conservation and solvency after it.
     pub fn produce_block(&mut self) -> ExecutedBlock {
         let executed = self.ledger.produce_block(self.get_height() * 1_000);
+        self.network.membership = self.ledger.contract().membership().clone();
+        let mut returned_sum = 0;
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
         for (member, account) in self.network.membership.registry.accounts().zip(&view.accounts) {
             funds_in += account.deposited + u128::from(TestNetwork::BOND);
-            funds_out +=
-                account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
+            let returned_bond =
+                u128::from(view.get_returned_bond(&self.network.membership, member));
+            if view.governance.roster.is_unbonded(member) {
+                returned_sum += returned_bond + account.rewarded;
+            }
+            funds_out += returned_bond
+                + account.settled
+                + u128::from(account.bond)
+                + account.withdrawn
+                + account.rewarded;
             assert!(
                 cut.get_outflow(member) + account.released
                     <= account.deposited + cut.get_inflow(member)
@@ -191,7 +201,9 @@ impl Fixture {
         let opening_sum = u128::from(DEPOSIT) * view.accounts.len() as u128;
         assert_eq!(
             view.accounts.iter().map(|account| account.wallet + account.settled).sum::<u128>(),
-            opening_sum + credits.map(|credit| u128::from(credit.amount)).sum::<u128>()
+            opening_sum
+                + returned_sum
+                + credits.map(|credit| u128::from(credit.amount)).sum::<u128>()
         );
         executed
     }

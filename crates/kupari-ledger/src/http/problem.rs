@@ -70,7 +70,7 @@ impl IntoResponse for ApiError {
         use AdmissionError::*;
         let (status, code, retryable) = match self {
             Self::Admission(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large", false),
-            Self::Admission(Unsigned | InvalidSignature(_) | NotIssuer) => {
+            Self::Admission(Unsigned | InvalidSignature(_) | NotIssuer | NotOwner(_)) => {
                 (StatusCode::FORBIDDEN, "invalid_signature", false)
             }
             Self::Admission(StaleReference { .. }) => {
@@ -82,7 +82,10 @@ impl IntoResponse for ApiError {
             Self::Admission(QuotaExceeded) => {
                 (StatusCode::TOO_MANY_REQUESTS, Problem::QUOTA_EXCEEDED, true)
             }
-            Self::Admission(UnorderedPayers | MalformedLocks | UnknownMember(_))
+            Self::Admission(
+                UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
+                | TooManyItems(_),
+            )
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded", true),

@@ -31,10 +31,13 @@ pub(super) async fn get_update(
 ) -> Result<Response, ApiError> {
     let shared = &server.shared;
     let query =
-        read_query(&shared.membership, Upload::new(&server.upload_memory, reader), body).await?;
+        read_query(shared.membership.get(), Upload::new(&server.upload_memory, reader), body)
+            .await?;
     let member = server.access.require_member(reader)?;
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
-    shared.lock_clock().record_reading(member, reading);
+    if shared.membership.get().committee.contains(member) {
+        shared.lock_clock().record_reading(member, reading);
+    }
     let mut latest = shared.get_publication().view.clone();
     // A node that does not wait relies on the latest view, as a restarted node of a pair does. And a
     // process that was resumed from a memory snapshot lacks blocks that its mirror has.
@@ -44,7 +47,10 @@ pub(super) async fn get_update(
     if !latest.contains_block(query.after) {
         // Only a view shows whether a restore has discarded its block.
         if !query.has_view && !latest.lineage.has_restore() {
-            shared.rollback.report_unknown_block(&shared.membership, member, query.after).await;
+            shared
+                .rollback
+                .report_unknown_block(shared.membership.get(), member, query.after)
+                .await;
         }
         return Err(ApiError::LostBlock(query.after.height));
     }
@@ -65,8 +71,8 @@ pub(super) async fn confirm_view(
     body: Body,
 ) -> Result<StatusCode, ApiError> {
     let shared = &server.shared;
-    let view =
-        read_view(&shared.membership, Upload::new(&server.upload_memory, reader), body).await?;
+    let view = read_view(shared.membership.get(), Upload::new(&server.upload_memory, reader), body)
+        .await?;
     let block = view.get_block_id();
     let latest = server.confirm_publication().await?.view.clone();
     if !latest.contains_block(block) && !latest.has_discarded_view(&view) {

@@ -67,6 +67,7 @@ impl Collector {
 
     /// Takes a verified `view`.
     pub(crate) fn add_view(&mut self, view: LedgerView) {
+        self.heads.update_roster(&view);
         if self.chains.iter().any(|chain| chain.view.contains_block(view.get_block_id())) {
             return;
         }

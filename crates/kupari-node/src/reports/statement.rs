@@ -85,7 +85,10 @@ pub fn summarize_statement(membership: &Membership, statement: &Statement) -> St
         closing_minor: closing.compute_balance(),
         opening_bond_minor: opening.bond.into(),
         bond_minor: closing.bond.into(),
-        slashed_minor: opening.bond.saturating_sub(closing.bond).into(),
+        slashed_minor: match membership.roster().is_unbonded(member) {
+            true => 0,
+            false => opening.bond.saturating_sub(closing.bond).into(),
+        },
         rewarded_minor: closing.rewarded.saturating_sub(opening.rewarded),
     }
 }

@@ -12,7 +12,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, Batch, Certificate, Digest, FairShare, MemberSet, ShareLimits};
+use kupari_types::{
+    AccountId, Batch, Certificate, Digest, Epoch, FairShare, MemberSet, ShareLimits,
+};
 
 use self::round::BundleRound;
 use self::suspects::Suspects;
@@ -165,9 +167,16 @@ impl Aggregator {
         self.stalled_at_version = None;
     }
 
-    pub fn handle_endorsement(&mut self, from: AccountId, root: &Digest, endorsement: Endorsement) {
+    pub fn handle_endorsement(
+        &mut self,
+        step: &Step,
+        from: AccountId,
+        root: &Digest,
+        epoch: Epoch,
+        endorsement: Endorsement,
+    ) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
-            round.shares.add(from, endorsement);
+            round.shares.add(&step.membership, from, epoch, endorsement);
         }
     }
 

@@ -73,8 +73,8 @@ impl Aggregation {
             AggregationMessage::LinkReportAck(nonce) => {
                 self.link_reporter.handle_ack(step.now_ms(), &self.ranking.topology, from, nonce);
             }
-            AggregationMessage::Endorse { root, endorsement } => {
-                self.aggregator.handle_endorsement(from, &root, endorsement);
+            AggregationMessage::Endorse { root, epoch, endorsement } => {
+                self.aggregator.handle_endorsement(step, from, &root, epoch, endorsement);
             }
             AggregationMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
-use kupari_types::{Batch, Certificate, Digest, MemberSet};
+use kupari_types::{Batch, Certificate, Digest, Epoch, MemberSet};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced, Verification};
@@ -34,6 +34,8 @@ define_tagged_enum! {
         Endorse {
             /// The root of the bundle.
             root: Digest,
+            /// The epoch in which the signature counts.
+            epoch: Epoch,
             /// The sender's signature.
             endorsement: Endorsement,
         } = 3,
@@ -131,7 +133,7 @@ impl MessageLimits for AggregationMessage {
             Self::BundleNotice(..) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Hashed once. Without a notice, it is kept for 2 s in the sender's equal share of memory.
             Self::Shard(_) => (MAX_SHARD_BYTES, Linear),
-            // One per sender and round. An invalid share costs a bisection, and bans its sender.
+            // One per sender, round and epoch. An invalid share costs a bisection, and bans its sender.
             Self::Endorse { .. } => (0, Paced),
             // One per sender and round. A checked signature isolates its payer, or bans the sender.
             Self::Refuse { .. } => (list_bytes, Linear),

@@ -87,8 +87,8 @@ impl Ranking {
     pub fn new(membership: &Membership) -> Self {
         let order = rank_aggregators(membership);
         Self {
-            topology: Topology::new(order.len()),
-            candidates: vec![Candidate::default(); order.len()],
+            topology: Topology::new(membership.registry.account_count()),
+            candidates: vec![Candidate::default(); membership.registry.account_count()],
             order,
             unanswered_probes: Vec::new(),
             next_probe_ms: 0,

@@ -1,7 +1,9 @@
 //! Turns unverified endorsements of one bundle into a certificate.
 
+use std::collections::BTreeMap;
+
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, Digest, MemberSet, Membership};
+use kupari_types::{AccountId, Digest, Epoch, MemberSet, Membership};
 
 use crate::chain::verified::{VerifiedCertificate, VerifiedShares};
 
@@ -21,12 +23,49 @@ pub(crate) enum ShareCheck {
     Certified(VerifiedCertificate),
 }
 
+/// The shares of one bundle. In the block that starts an epoch, members also sign the previous one.
+#[derive(Default)]
+pub(crate) struct ShareCollector(BTreeMap<Epoch, EpochShares>);
+
+impl ShareCollector {
+    /// Adds the share of `from`, if it counts in `epoch` and that is one of the latest two.
+    pub fn add(
+        &mut self,
+        membership: &Membership,
+        from: AccountId,
+        epoch: Epoch,
+        endorsement: Endorsement,
+    ) {
+        if membership.is_endorser(epoch, from) && membership.epoch() <= epoch + 1 {
+            self.0.entry(epoch).or_default().add(from, endorsement);
+        }
+    }
+
+    pub fn has_share(&self, member: AccountId) -> bool {
+        self.0.values().any(|shares| shares.senders.contains(member))
+    }
+
+    /// Does at most one pairing check. The earlier epoch goes first, because more members know it.
+    pub fn check_shares(
+        &mut self,
+        membership: &Membership,
+        root: &Digest,
+        is_likely_valid: impl Fn(AccountId) -> bool,
+    ) -> ShareCheck {
+        let mut checks = (self.0.iter_mut())
+            .map(|(&epoch, shares)| shares.check_shares(membership, epoch, root, &is_likely_valid));
+        checks.find(|check| !matches!(check, ShareCheck::Waiting)).unwrap_or(ShareCheck::Waiting)
+    }
+}
+
 /// Checks a quorum's shares as one sum, and bisects only if that fails. A member is blamed only
 /// when its share fails alone. Invalid shares that cancel give a valid sum, which is harmless: it
 /// takes the secret key of every signer to make one.
 #[derive(Default)]
-pub(crate) struct ShareCollector {
+struct EpochShares {
     senders: MemberSet,
+    /// The senders whose shares are not known to be invalid.
+    candidates: MemberSet,
     unchecked: Vec<Share>,
     /// The sums of the first chunks of `unchecked`, each of `CHUNK_SIZE` shares.
     chunk_sums: Vec<Option<Endorsement>>,
@@ -34,19 +73,15 @@ pub(crate) struct ShareCollector {
     suspect_groups: Vec<Vec<Share>>,
     /// Set by the first check.
     verified: Option<VerifiedShares>,
-    faulty_count: usize,
     has_failed_check: bool,
 }
 
-impl ShareCollector {
-    pub fn add(&mut self, from: AccountId, endorsement: Endorsement) {
+impl EpochShares {
+    fn add(&mut self, from: AccountId, endorsement: Endorsement) {
         if self.senders.insert(from) {
+            self.candidates.insert(from);
             self.unchecked.push((from, endorsement));
         }
-    }
-
-    pub fn has_share(&self, member: AccountId) -> bool {
-        self.senders.contains(member)
     }
 
     /// Does at most one pairing check, so that bad shares cannot stall the node's other work.
@@ -55,13 +90,14 @@ impl ShareCollector {
     /// its first certificate. So the first chunk is checked at once, and after a failure every
     /// chunk: the search then runs while slower members are still syncing. And once the members
     /// that `is_likely_valid` make a quorum, they go first.
-    pub fn check_shares(
+    fn check_shares(
         &mut self,
         membership: &Membership,
+        epoch: Epoch,
         root: &Digest,
         is_likely_valid: impl Fn(AccountId) -> bool,
     ) -> ShareCheck {
-        let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root));
+        let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root, epoch));
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
@@ -80,8 +116,7 @@ impl ShareCollector {
         self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
         let is_chunk_due =
             !self.chunk_sums.is_empty() && (self.has_failed_check || verified.signer_count() == 0);
-        let has_quorum =
-            self.senders.len() - self.faulty_count >= membership.committee.quorum_size();
+        let has_quorum = membership.has_quorum(epoch, &self.candidates);
         if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
             return ShareCheck::Waiting;
         }
@@ -99,7 +134,7 @@ impl ShareCollector {
         match *group {
             _ if is_valid => {}
             [(faulty, _)] => {
-                self.faulty_count += 1;
+                self.candidates.remove(faulty);
                 return ShareCheck::Faulty(faulty);
             }
             _ => {
@@ -147,7 +182,7 @@ mod tests {
                 (0..step_count).map(|_| collector.check_shares(membership, &root, is_likely_valid));
             early_count += steps.filter(|step| !matches!(step, ShareCheck::Waiting)).count();
             let signed = if is_faulty(member) { &root } else { &message };
-            collector.add(member, network.keys[member.index()].endorse(signed));
+            collector.add(membership, member, 0, network.keys[member.index()].endorse(signed));
         }
         let is_certified =
             |_: &usize| match collector.check_shares(membership, &root, is_likely_valid) {

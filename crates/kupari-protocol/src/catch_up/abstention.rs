@@ -63,7 +63,11 @@ impl Abstainer {
 
     pub fn advance(&mut self, step: &mut Step) {
         let Some(abstention) = step.state().abstention() else { return };
-        if step.membership.committee.quorum_size() == step.membership.committee.member_count() {
+        let committees = step.membership.get_latest_committees();
+        if committees
+            .iter()
+            .all(|it| it.fault_tolerance() == 0 && it.quorum_size() == it.member_count())
+        {
             // No header could be certified. Such a committee tolerates no Byzantine member, so the
             // other members' locks are enough.
             return step.record(ChainRecord::SetAbstention(None));

@@ -71,6 +71,10 @@ impl PendingUpdate {
         chain: &mut Chain,
         peer: AccountId,
     ) -> Result<ControlFlow<CutChange, Self>, InvalidData> {
+        if let Some(update) = &self.ledger_update {
+            let roster = &update.view.governance.roster;
+            chain.verifier.update_membership(&step.membership.with_roster(roster));
+        }
         let (first_count, mut has_more) = (chain.verifier.pairing_count(), true);
         while has_more && chain.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
             has_more = self.verify_next_head(step, chain)?;
@@ -103,10 +107,20 @@ impl PendingUpdate {
         step: &mut Step,
         chain: &mut Chain,
     ) -> Result<bool, InvalidData> {
-        if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(step, &entry.head)) {
+        let sender_epoch =
+            self.ledger_update.as_ref().map_or(0, |it| it.view.governance.roster.epoch());
+        let mut is_verifiable = |head: &Head| {
+            let is_epoch_known =
+                head.certified.certificate.epoch <= step.membership.epoch().max(sender_epoch);
+            if !is_epoch_known {
+                chain.fetch_queue.request_view(step.now_ms());
+            }
+            is_epoch_known && is_unknown(step, head)
+        };
+        if let Some(entry) = self.unverified_entries.find(|entry| is_verifiable(&entry.head)) {
             self.entries.push(verify_entry(&mut chain.verifier, &step.membership, entry)?);
         } else if let Some((head, payments)) =
-            self.unverified_batches.find(|(head, _)| is_unknown(step, head))
+            self.unverified_batches.find(|(head, _)| is_verifiable(head))
         {
             self.batches.push((verify_header(&mut chain.verifier, head)?, payments));
         } else {

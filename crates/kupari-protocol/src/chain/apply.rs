@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, LedgerUpdate, LedgerView};
 use kupari_types::{
-    AccountId, Batch, Cut, CutEntry, Head, Header, MemberSet, MerkleTree, PaymentList,
+    AccountId, Batch, Certificate, Cut, CutEntry, Head, Header, MemberSet, MerkleTree, PaymentList,
 };
 
 use super::ancestors::{add_locked_batches, list_locked_ancestors};
 use super::ledger_cut::{is_later_view, observe_view};
+use super::membership::is_certificate_live;
 use super::recent::AppliedBatch;
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
@@ -62,7 +63,7 @@ pub(crate) fn apply_bundle(
         let lock = state.get_locked_chain(header.payer).batches.get(depth);
         let is_funded = header.outflow <= state.get_outflow_limit(header.payer);
         let lock = lock.filter(|lock| lock.digest() == batch.digest());
-        lock.filter(|_| is_funded && is_safe_from_release(&voter, header)).cloned()
+        lock.filter(|_| is_funded && is_applicable(step, &voter, header, certificate)).cloned()
     };
     let locks = bundle.iter_chains().flat_map(|batches| batches.iter().enumerate());
     // The usual case: the member endorsed this bundle, so its siblings have the batches already.
@@ -203,8 +204,12 @@ fn select_solvent(
 ) -> Option<Selection> {
     let view_age_ms = chain.view_age.compute_age_ms(&step.membership, view.height, step.now_ms());
     let voter = Voter { view, view_age_ms, ..chain.get_voter(step) };
-    entries.retain(|entry| is_safe_from_release(&voter, entry.head.header()));
-    batches.retain(|(_, head)| is_safe_from_release(&voter, head.header()));
+    entries.retain(|entry| {
+        is_applicable(step, &voter, entry.head.header(), &entry.head.certified.certificate)
+    });
+    batches.retain(|(_, head)| {
+        is_applicable(step, &voter, head.header(), &head.certified.certificate)
+    });
     for _ in 0..MAX_SOLVENCY_PASSES {
         let mut cut = voter.cut.clone();
         entries.retain(|entry| cut.merge_entry(entry));
@@ -244,6 +249,16 @@ fn skips_awaited_seal(step: &Step, chain: &Chain, header: &Header) -> bool {
                 && lock.payments().iter_payee(step.member).next().is_some()
         })
         && chain.get_voter(step).view_age_ms <= block_interval_ms.saturating_add(SEAL_TIMEOUT_MS)
+}
+
+fn is_applicable(
+    step: &Step,
+    voter: &Voter<'_>,
+    header: &Header,
+    certificate: &Certificate,
+) -> bool {
+    is_safe_from_release(voter, header)
+        && is_certificate_live(step, voter, header.payer, certificate)
 }
 
 /// Returns whether no release that the member has missed can have taken the funds of `header`.

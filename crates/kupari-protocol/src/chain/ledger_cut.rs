@@ -10,6 +10,7 @@ use kupari_types::{AccountId, CutEntry};
 
 use super::ancestors::add_locked_batches;
 use super::apply::record_advance;
+use super::membership::follow_roster;
 use crate::Effect;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
@@ -60,6 +61,7 @@ pub(super) fn observe_view(
         false => ChainRecord::ObserveView(view.clone()),
     });
     step.record_lazily(ChainRecord::SetViewSignature(*signature));
+    follow_roster(step, chain);
 }
 
 /// Records the accepted `entry` of an unsettleable payer, unless the state has it or a later one.

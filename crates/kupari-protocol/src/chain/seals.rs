@@ -28,7 +28,8 @@ impl Seals {
     pub fn advance(&mut self, step: &mut Step, chain: &Chain, outstanding: Option<(&Header, u64)>) {
         let height = step.state().ledger().height;
         if std::mem::replace(&mut self.report_height, height) != height
-            && let Some(permit) = chain.get_voter(step).permit_reports(step.member)
+            && let Some(permit) =
+                chain.get_voter(step).permit_reports(step.member, &chain.unsettleable_payers)
         {
             step.after_commit(Action::Report(permit));
         }

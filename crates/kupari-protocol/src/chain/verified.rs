@@ -6,12 +6,10 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::{
-    Batch, Certificate, CertificateVerifier, CutEntry, Digest, Head, MemberSet, Membership,
+    Batch, Certificate, CertificateVerifier, CutEntry, Digest, Epoch, Head, MemberSet, Membership,
 };
 
 use crate::step::invalid::InvalidData;
-
-const INVALID_CERTIFICATE: InvalidData = InvalidData("invalid certificate");
 
 /// A value that a quorum or the ledger has certified, or batches that their payers have signed.
 #[derive(Clone)]
@@ -37,7 +35,7 @@ pub(crate) fn verify_certificate(
     verifier: &mut CertificateVerifier,
     certificate: Arc<Certificate>,
 ) -> Result<VerifiedCertificate, InvalidData> {
-    verifier.verify_certificate(&certificate).map_err(|_| INVALID_CERTIFICATE)?;
+    verifier.verify_certificate(&certificate).map_err(InvalidData::from_certificate_error)?;
     Ok(Verified(certificate))
 }
 
@@ -46,7 +44,7 @@ pub(crate) fn verify_header(
     verifier: &mut CertificateVerifier,
     head: Arc<Head>,
 ) -> Result<Verified<Arc<Head>>, InvalidData> {
-    verifier.verify_header(&head.certified).map_err(|_| INVALID_CERTIFICATE)?;
+    verifier.verify_header(&head.certified).map_err(InvalidData::from_certificate_error)?;
     Ok(Verified(head))
 }
 
@@ -109,13 +107,14 @@ impl Verification {
 /// Valid sums of the endorsements of one root by disjoint groups. Their sum needs no further pairing.
 pub(crate) struct VerifiedShares {
     root: Digest,
+    epoch: Epoch,
     signers: MemberSet,
     sums: Vec<Endorsement>,
 }
 
 impl VerifiedShares {
-    pub fn new(root: Digest) -> Self {
-        Self { root, signers: MemberSet::default(), sums: Vec::new() }
+    pub fn new(root: Digest, epoch: Epoch) -> Self {
+        Self { root, epoch, signers: MemberSet::default(), sums: Vec::new() }
     }
 
     pub fn signer_count(&self) -> usize {
@@ -129,7 +128,7 @@ impl VerifiedShares {
         signers: &MemberSet,
         sum: Endorsement,
     ) -> bool {
-        let message = Certificate::get_endorsed_message(membership, &self.root);
+        let message = Certificate::get_epoch_message(membership, self.epoch, &self.root);
         let is_valid = !signers.iter().any(|signer| self.signers.contains(signer))
             && membership.registry.verifier().verify_aggregate(signers, &message, &sum);
         if is_valid {
@@ -141,13 +140,14 @@ impl VerifiedShares {
 
     /// Returns the certificate, if the signers are a quorum.
     pub fn create_certificate(&self, membership: &Membership) -> Option<VerifiedCertificate> {
-        (self.signers.len() >= membership.committee.quorum_size()).then(|| {
+        membership.has_quorum(self.epoch, &self.signers).then(|| {
             let aggregate = membership
                 .registry
                 .verifier()
                 .aggregate_endorsements(&self.sums)
                 .expect("valid sums");
-            Verified(Arc::new(Certificate::new(self.root, self.signers.clone(), aggregate)))
+            let certificate = Certificate::new(self.root, self.signers.clone(), aggregate);
+            Verified(Arc::new(Certificate { epoch: self.epoch, ..certificate }))
         })
     }
 }
@@ -165,7 +165,7 @@ mod tests {
         let (TestNetwork { membership, keys, .. }, root) =
             (TestNetwork::new(4, 0), Digest([1; 32]));
         let (mut shares, message) =
-            (VerifiedShares::new(root), Certificate::get_endorsed_message(&membership, &root));
+            (VerifiedShares::new(root, 0), Certificate::get_endorsed_message(&membership, &root));
         for (signer, key_index, expected) in
             [(0, 0, true), (0, 0, false), (1, 2, false), (1, 1, true), (2, 2, true)]
         {

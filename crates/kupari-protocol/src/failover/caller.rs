@@ -2,14 +2,15 @@
 //!
 //! The n - 1 other members are the witnesses. A complete quorum is q complete replies, and a partial
 //! one is q - 1 replies of either kind. They share at least 2q - n > f members, so an honest one.
-//! f silent members can prevent only the complete quorum.
+//! f silent members can prevent only the complete quorum. A member outside the committee has n witnesses,
+//! and needs q replies of either kind.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kupari_replication::{WitnessQuorum, WitnessRequest};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::WriterRecord;
+use kupari_types::ledger::{LedgerView, WriterRecord};
 use kupari_types::{AccountId, MemberSet, Membership, SignedHeader};
 
 use super::create_send;
@@ -35,12 +36,16 @@ struct WitnessRound {
 }
 
 impl WitnessRound {
-    fn get_quorum(&self, membership: &Membership) -> Option<WitnessQuorum> {
-        (self.repliers.len() + 1 >= membership.committee.quorum_size()).then(|| WitnessQuorum {
-            request: self.signed.request,
-            is_complete: self.complete_repliers.len() >= membership.committee.quorum_size(),
-            promised: self.promised,
-            record: self.record,
+    fn get_quorum(&self, membership: &Membership, member: AccountId) -> Option<WitnessQuorum> {
+        let own_count = usize::from(membership.committee.contains(member));
+        (self.repliers.len() + own_count >= membership.committee.quorum_size()).then(|| {
+            WitnessQuorum {
+                committee_version: membership.get_committee_version(),
+                request: self.signed.request,
+                is_complete: self.complete_repliers.len() >= membership.committee.quorum_size(),
+                promised: self.promised,
+                record: self.record,
+            }
         })
     }
 }
@@ -49,6 +54,8 @@ pub(crate) struct WitnessCaller {
     membership: Arc<Membership>,
     member: AccountId,
     signer: Arc<dyn Signer>,
+    /// The highest ballot and record that earlier committees have left on the ledger. Each quorum includes them.
+    inherited: (u64, WriterRecord),
     round: Option<WitnessRound>,
     latest_signed: Option<SignedRequest>,
     /// The highest verified record in any reply.
@@ -65,12 +72,30 @@ impl WitnessCaller {
             membership,
             member,
             signer,
+            inherited: Default::default(),
             round: None,
             latest_signed: None,
             highest_record: WriterRecord::default(),
             highest_header_index: 0,
             record_forgers: MemberSet::default(),
         }
+    }
+
+    /// Takes the `membership` of `view`. A new committee gets the current request again.
+    pub fn set_membership(&mut self, membership: &Arc<Membership>, view: &LedgerView) {
+        if membership.get_committee_version() != self.membership.get_committee_version() {
+            let promised = view.governance.promised_ballots.get(&self.member).copied();
+            let record = view.get_account(self.member).writer_record;
+            (self.inherited, self.round) =
+                ((promised.unwrap_or(0).max(record.ballot), record), None);
+        }
+        self.membership = membership.clone();
+    }
+
+    /// Returns whether a reply of `witness` for `committee_version` counts.
+    pub fn is_witness(&self, witness: AccountId, committee_version: u32) -> bool {
+        self.membership.committee.contains(witness)
+            && committee_version == self.membership.get_committee_version()
     }
 
     /// Sends the current request to a witness that has just connected. Without one, it sends the
@@ -114,7 +139,7 @@ impl WitnessCaller {
         if is_complete {
             round.complete_repliers.insert(from);
         }
-        round.get_quorum(&self.membership)
+        round.get_quorum(&self.membership, self.member)
     }
 
     /// Returns the record in a reply's `register`, if it is the highest so far. A reply goes to every
@@ -159,8 +184,8 @@ impl WitnessCaller {
                     repliers: MemberSet::default(),
                     complete_repliers: MemberSet::default(),
                     forgers: MemberSet::default(),
-                    promised: signed.request.get_ballot(),
-                    record: signed.get_record().unwrap_or_default(),
+                    promised: signed.request.get_ballot().max(self.inherited.0),
+                    record: signed.get_record().unwrap_or_default().max(self.inherited.1),
                     started_ms: now_ms,
                     resend_ms: now_ms,
                 });
@@ -174,7 +199,7 @@ impl WitnessCaller {
         let has_copy = |witness| connected.contains(&witness) || round.repliers.contains(witness);
         let awaited = awaited.filter(|&witness| !is_early_repeat || !has_copy(witness));
         effects.extend(awaited.map(|to| create_send(to, FailoverMessage::Request(round.signed))));
-        round.get_quorum(&self.membership)
+        round.get_quorum(&self.membership, self.member)
     }
 
     pub fn get_deadline_ms(&self) -> u64 {

@@ -13,13 +13,17 @@
 //! restart. If its disk was old, or all of a member's disks were, that member counts toward f for a
 //! pair until the pair's leader has sent its record again, which it does as soon as it connects.
 //! Each reply also has the pair's latest header, which shows a stale node that its sibling wrote alone.
+//!
+//! Once a node has seen the committee start to change, every reply that it takes part in is partial. The
+//! member's report on the handover has the registers of at least half its nodes from after that, and so
+//! every request that got a complete reply.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_replication::Exclusion;
+use kupari_replication::{Exclusion, WitnessRequest};
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{AccountId, RateLimit, SignedHeader};
+use kupari_types::{AccountId, Membership, RateLimit, SignedHeader};
 
 use super::create_send;
 use crate::message::{FailoverMessage, Register, SignedRequest, WitnessMessage};
@@ -39,6 +43,8 @@ pub struct WitnessTable {
     pub(crate) is_sole_writer: bool,
     /// This node's index when it last had a leader, if its member used the register.
     pub(crate) replica: Option<ReplicaId>,
+    /// The highest committee version whose handover this node or a sibling has seen start.
+    next_version: u32,
 }
 
 impl WitnessTable {
@@ -63,6 +69,10 @@ pub(crate) struct Witness {
     has_partner_table: bool,
     /// Identifies the fetches since the start or the latest change of the agreed exclusion.
     fetch_nonce: u64,
+    /// The committee of this node's latest view.
+    committee_version: u32,
+    /// The highest `next_version` in the registers of a merged sibling.
+    sibling_version: u32,
     next_fetch_ms: u64,
     /// The number of changes to `table`, and how many of them are durable or being written.
     version: u64,
@@ -89,6 +99,8 @@ impl Witness {
             has_partner_table: false,
             fetch_nonce: boot_id,
             siblings,
+            committee_version: 0,
+            sibling_version: 0,
             next_fetch_ms: 0,
             version: 0,
             durable_version: 0,
@@ -99,7 +111,8 @@ impl Witness {
     }
 
     pub fn load_table(&mut self, table: WitnessTable) {
-        self.table = table;
+        let next_version = std::mem::replace(&mut self.table, table).next_version;
+        self.stop_committees(next_version);
     }
 
     /// Records whether this node writes its member's log alone.
@@ -138,11 +151,60 @@ impl Witness {
         self.siblings.iter().copied().filter(move |sibling| {
             !self.is_merged && self.unmerged_siblings.contains(sibling)
                 || excluded.is_some_and(|excluded| excluded != *sibling)
+                || self.awaits_sibling_stop()
         })
     }
 
     fn get_agreed_exclusion(&self) -> Option<ReplicaId> {
         self.exclusion.filter(|exclusion| exclusion.is_agreed).map(|exclusion| exclusion.replica)
+    }
+
+    /// Takes the committees of this node's latest view.
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.committee_version = membership.get_committee_version();
+        self.stop_committees(membership.get_next_committee_version());
+    }
+
+    fn stop_committees(&mut self, next_version: u32) {
+        if next_version > self.table.next_version {
+            (self.table.next_version, self.next_fetch_ms) = (next_version, 0);
+            self.version += 1;
+        }
+    }
+
+    /// Returns whether the committee is changing, and one of two siblings has yet to confirm that.
+    fn awaits_sibling_stop(&self) -> bool {
+        self.siblings.len() > 1
+            && self.committee_version < self.table.next_version
+            && self.sibling_version < self.table.next_version
+    }
+
+    /// Returns every request in the registers, if the committee is changing and that includes all with a
+    /// complete reply.
+    pub fn list_final_requests(&self) -> Option<Vec<(AccountId, SignedRequest)>> {
+        let is_final = self.committee_version < self.table.next_version
+            && (self.is_merged || self.table.is_sole_writer)
+            && self.durable_version == self.version
+            && !self.awaits_sibling_stop();
+        let registers = is_final.then_some(&self.table.registers)?.iter();
+        Some(
+            registers
+                .flat_map(|(&pair, it)| it.iter_requests().map(move |it| (pair, it)))
+                .collect(),
+        )
+    }
+
+    fn create_reply(
+        &self,
+        request: WitnessRequest,
+        has_majority: bool,
+        register: Register,
+        latest_header: Option<SignedHeader>,
+    ) -> FailoverMessage {
+        let (committee_version, latest_header) =
+            (self.committee_version, latest_header.map(Box::new));
+        let is_complete = has_majority && self.table.next_version <= committee_version;
+        FailoverMessage::Reply { request, committee_version, is_complete, register, latest_header }
     }
 
     pub fn handle_sibling_link(&mut self) {
@@ -164,9 +226,8 @@ impl Witness {
         let (request, register) = (signed.request, self.merge_requests(member, [signed]));
         let is_sole_writer = self.table.is_sole_writer || self.is_registered_writer;
         if self.siblings.len() <= 1 && (self.is_merged || is_sole_writer) {
-            let (is_complete, latest_header) =
-                (self.siblings.is_empty(), latest_header.map(Box::new));
-            let reply = FailoverMessage::Reply { request, is_complete, register, latest_header };
+            let reply =
+                self.create_reply(request, self.siblings.is_empty(), register, latest_header);
             self.send_when_durable(create_send(member, reply));
         }
         let store = WitnessMessage::Store { boot_id: self.boot_id, member, request, register };
@@ -183,18 +244,31 @@ impl Witness {
         effects: &mut VecDeque<Effect>,
     ) {
         match message {
-            WitnessMessage::Fetch { nonce } => {
+            WitnessMessage::Fetch { nonce, next_version } => {
+                self.stop_committees(next_version);
                 let answer = WitnessMessage::Registers {
                     nonce,
+                    next_version: self.table.next_version,
                     registers: self.table.registers.clone().into_iter().collect(),
                     is_merged: self.is_merged,
                     has_partner_table: self.has_partner_table,
                 };
-                effects.push_back(create_sibling_send(from, answer));
+                match self.committee_version < self.table.next_version {
+                    true => self.send_when_durable(create_sibling_send(from, answer)),
+                    false => effects.push_back(create_sibling_send(from, answer)),
+                }
             }
-            WitnessMessage::Registers { nonce, registers, is_merged, has_partner_table }
-                if nonce == self.fetch_nonce =>
-            {
+            WitnessMessage::Registers {
+                nonce,
+                next_version,
+                registers,
+                is_merged,
+                has_partner_table,
+            } if nonce == self.fetch_nonce => {
+                self.stop_committees(next_version);
+                if is_merged {
+                    self.sibling_version = self.sibling_version.max(next_version);
+                }
                 for (member, register) in registers {
                     self.merge_requests(member, register.iter_requests());
                 }
@@ -208,16 +282,17 @@ impl Witness {
             _ if self.exclusion.is_some_and(|exclusion| exclusion.replica == from) => {}
             WitnessMessage::Store { boot_id, member, request, register } if self.is_merged => {
                 let register = self.merge_requests(member, register.iter_requests());
-                let answer = WitnessMessage::Stored { boot_id, member, request, register };
+                let next_version = self.table.next_version;
+                let answer =
+                    WitnessMessage::Stored { boot_id, next_version, member, request, register };
                 self.send_when_durable(create_sibling_send(from, answer));
             }
-            WitnessMessage::Stored { boot_id, member, request, register }
+            WitnessMessage::Stored { boot_id, next_version, member, request, register }
                 if boot_id == self.boot_id =>
             {
                 let register = self.merge_requests(member, register.iter_requests());
-                let latest_header = latest_header.map(Box::new);
-                let reply =
-                    FailoverMessage::Reply { request, is_complete: true, register, latest_header };
+                self.stop_committees(next_version);
+                let reply = self.create_reply(request, true, register, latest_header);
                 self.send_when_durable(create_send(member, reply));
             }
             _ => {}
@@ -240,7 +315,10 @@ impl Witness {
         }
         if now_ms >= self.get_deadline_ms() {
             self.next_fetch_ms = now_ms + FETCH_INTERVAL_MS;
-            let fetch = WitnessMessage::Fetch { nonce: self.fetch_nonce };
+            let fetch = WitnessMessage::Fetch {
+                nonce: self.fetch_nonce,
+                next_version: self.table.next_version,
+            };
             let siblings = self.iter_awaited_siblings();
             effects.extend(siblings.map(|sibling| create_sibling_send(sibling, fetch.clone())));
         }

@@ -51,7 +51,8 @@ fn list_totals(step: &Step, view: &LedgerView) -> [u128; 4] {
     let genesis = &step.membership.config.genesis().members[step.member.index()];
     let account = view.get_account(step.member);
     let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
-    let slashed = genesis.bond_minor.saturating_sub(account.bond);
+    let is_returned = view.governance.roster.is_unbonded(step.member);
+    let slashed = if is_returned { 0 } else { genesis.bond_minor.saturating_sub(account.bond) };
     [deposited, account.released, slashed.into(), account.rewarded]
 }
 

@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex};
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, CertificateVerifier, Receipt};
+use kupari_types::{AccountId, CertificateVerifier, Membership, Receipt};
 
 use crate::message::ReceiptPage;
 use crate::node_io::TaskInput;
@@ -27,6 +27,7 @@ const MAX_INLINE_BYTES: usize = 8 << 10;
 pub(crate) struct PageCheck {
     peer: AccountId,
     page: ReceiptPage,
+    membership: Arc<Membership>,
     /// Checks take turns with certificates, so that no two of them verify the same one.
     verifier: Arc<Mutex<CertificateVerifier>>,
 }
@@ -72,7 +73,12 @@ impl PageChecker {
         {
             return Some(CheckedPage { peer, result: verify_page(page, verifier) });
         }
-        let check = PageCheck { peer, page, verifier: self.verifier.clone() };
+        let check = PageCheck {
+            peer,
+            page,
+            membership: step.membership.clone(),
+            verifier: self.verifier.clone(),
+        };
         step.effects.push(TaskInput::CheckPage(check).into());
         None
     }
@@ -81,14 +87,15 @@ impl PageChecker {
 impl PageCheck {
     /// Verifies the page. Blocks while another check of the same node verifies certificates.
     pub fn run(self) -> CheckedPage {
-        let Self { peer, mut page, verifier } = self;
+        let Self { peer, mut page, membership, verifier } = self;
         let subset = {
             let mut verifier = verifier.lock().expect("no check panics");
+            verifier.update_membership(&membership);
             limit_pairings(&mut page, &verifier);
             verifier
                 .verify_subset(page.receipts.iter().map(|receipt| &*receipt.certified.certificate))
         };
-        let subset = subset.map_err(|_| InvalidData("invalid certificate"));
+        let subset = subset.map_err(InvalidData::from_certificate_error);
         CheckedPage { peer, result: subset.and_then(|mut subset| verify_page(page, &mut subset)) }
     }
 }

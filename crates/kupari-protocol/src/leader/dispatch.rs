@@ -19,13 +19,30 @@ use crate::aggregation::handler::{AggregationEvent, CertificateOutcome};
 use crate::catch_up::cut_sync::EarlyBundle;
 use crate::chain::view_age::send_bound_query;
 use crate::formats::limits::Work;
-use crate::message::{AggregationMessage, Bundle, ClockMessage, PeerMessage};
+use crate::message::{
+    AggregationMessage, Bundle, CatchUpMessage, ChainMessage, ClockMessage, PaymentsMessage,
+    PeerMessage,
+};
 use crate::step::invalid::InvalidData;
 use crate::step::peers::PAIRING_COST_US;
 
 /// An expected aggregator pays this many times less for a certificate that cannot be applied, because
 /// a member that is behind can apply none of an honest one's.
 const EXPECTED_AGGREGATOR_DISCOUNT: u64 = 16;
+
+/// Returns whether a role counts `message` toward a quorum of the committee, or toward f + 1 of it.
+/// An endorsement counts in the committees of the epoch that it names.
+fn is_vote(message: &PeerMessage) -> bool {
+    use PeerMessage::{Aggregation, CatchUp, Chain, Clock, Payments};
+    matches!(
+        message,
+        Aggregation(AggregationMessage::Refuse { .. } | AggregationMessage::Defer { .. })
+            | CatchUp(CatchUpMessage::LockReport(_))
+            | Chain(ChainMessage::HeightBound { .. })
+            | Clock(ClockMessage::TimeAnswer { .. })
+            | Payments(PaymentsMessage::FailedIdsAck { .. } | PaymentsMessage::FundsReport { .. })
+    )
+}
 
 impl Leader {
     pub fn handle_peer_link(&mut self, peer: AccountId, is_connected: bool) {
@@ -71,6 +88,7 @@ impl Leader {
         task_pairing_count: u64,
     ) {
         if !self.step.peers.is_banned(from, self.step.now_ms())
+            && (self.step.membership.committee.contains(from) || !is_vote(&message))
             && let Err(InvalidData(reason)) =
                 self.dispatch_and_charge(from, message, task_pairing_count)
         {

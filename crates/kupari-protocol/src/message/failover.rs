@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::WitnessRequest;
-use kupari_types::crypto::Signature;
-use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{AccountId, Digest, Domain, Membership, SignedHeader};
+use kupari_types::ledger::ReplicaId;
+pub use kupari_types::ledger::SignedRequest;
+use kupari_types::{AccountId, SignedHeader};
 
 /// A message between any two connected nodes of different members, whether or not they lead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,7 +15,10 @@ pub enum FailoverMessage {
     Reply {
         /// The request.
         request: WitnessRequest,
-        /// Whether a majority of the sender's nodes have it. If not, one node of two has.
+        /// The committee for which the sender replies.
+        committee_version: u32,
+        /// Whether the reply counts without the ledger: a majority of the sender's nodes have the request, and
+        /// none of those has seen that committee start to change.
         is_complete: bool,
         /// The register on those nodes.
         register: Register,
@@ -32,12 +35,14 @@ pub enum FailoverMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum WitnessMessage {
-    /// Asks for all of the recipient's registers.
-    Fetch { nonce: u64 },
+    /// Asks for all of the recipient's registers, once it has stopped the committees below `next_version`.
+    Fetch { nonce: u64, next_version: u32 },
     /// The answer to that. If `is_merged`, it has every request that the sender's node has confirmed.
     /// If `has_partner_table`, it also has those that its partner in an exclusion has confirmed.
+    /// The sender gives no complete reply for a committee below `next_version`.
     Registers {
         nonce: u64,
+        next_version: u32,
         registers: Vec<(AccountId, Register)>,
         is_merged: bool,
         has_partner_table: bool,
@@ -45,32 +50,13 @@ pub enum WitnessMessage {
     /// Asks the recipient to merge the `register` of `member`, which includes `request`.
     Store { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
     /// The result of that, once it is durable.
-    Stored { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
-}
-
-/// A request with its member's signature, so that no witness can invent one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedRequest {
-    /// The request.
-    pub request: WitnessRequest,
-    /// The signature of [`SignedRequest::get_signed_message`].
-    pub signature: Signature,
-}
-
-impl SignedRequest {
-    /// Returns what a member signs to make `request`.
-    pub fn get_signed_message(membership: &Membership, request: &WitnessRequest) -> Digest {
-        Digest::compute(Domain::WitnessRequest, &(membership.config.network_id(), request))
-    }
-
-    pub(crate) fn verify(&self, membership: &Membership, member: AccountId) -> bool {
-        let message = Self::get_signed_message(membership, &self.request);
-        membership.registry.verifier().verify_signatures(&[(member, message, self.signature)])
-    }
-
-    pub(crate) fn get_record(&self) -> Option<WriterRecord> {
-        if let WitnessRequest::Store(record) = self.request { Some(record) } else { None }
-    }
+    Stored {
+        boot_id: u64,
+        next_version: u32,
+        member: AccountId,
+        request: WitnessRequest,
+        register: Register,
+    },
 }
 
 /// What a witness keeps of one member's requests.

@@ -49,9 +49,17 @@ impl<H: HistoryStore> Node<H> {
                 let now_ms = self.now.monotonic_ms;
                 self.witness.handle_request(now_ms, from, signed, header, &mut self.effects);
             }
-            FailoverMessage::Reply { request, is_complete, register, latest_header } => {
+            FailoverMessage::Reply {
+                request,
+                committee_version,
+                is_complete,
+                register,
+                latest_header,
+            } => {
                 let caller = &mut self.witness_caller;
-                if let Some(quorum) = caller.handle_reply(from, request, is_complete, register) {
+                if caller.is_witness(from, committee_version)
+                    && let Some(quorum) = caller.handle_reply(from, request, is_complete, register)
+                {
                     self.replica.handle_witness_quorum(self.now, quorum);
                 }
                 if let Some(record) = caller.find_new_record(from, register) {

@@ -73,6 +73,7 @@ impl<H: HistoryStore> Node<H> {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
         let record = view.get_account(self.options.member).writer_record;
+        self.follow_view(view);
         self.replica.handle_ledger_block(self.now, view.height, record);
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
@@ -161,6 +162,7 @@ impl<H: HistoryStore> Node<H> {
         let stall = self.find_settlement_stall();
         if let Some(leader) = &mut self.leader {
             leader.set_settlement_stall(stall);
+            leader.set_unsettleable_payers(self.watcher.unsettleable_payers());
         }
         Ok(())
     }

@@ -115,7 +115,7 @@ pub(crate) fn iter_successors(
     membership: &Membership,
     owner: AccountId,
 ) -> impl Iterator<Item = AccountId> {
-    let accounts = || membership.registry.accounts();
+    let accounts = || membership.committee.members();
     let later = accounts().skip_while(move |&peer| peer <= owner);
     later.chain(accounts().take_while(move |&peer| peer < owner)).take(SUCCESSOR_COUNT)
 }
@@ -125,9 +125,7 @@ pub(crate) fn is_successor(
     backup_replica: AccountId,
     owner: AccountId,
 ) -> bool {
-    let member_count = membership.registry.account_count();
-    let distance = (backup_replica.index() + member_count - owner.index()) % member_count;
-    (1..=SUCCESSOR_COUNT).contains(&distance)
+    iter_successors(membership, owner).any(|successor| successor == backup_replica)
 }
 
 /// Sends only what is `committed`, and so final.
@@ -149,7 +147,7 @@ pub(crate) fn advance(
     // After a rollback, a successor that the recovery did not hear may have the only copy.
     let may_have_failures = log.end.count > 0 || committed.may_repeat_events();
     let mut next_scan_ms = u64::MAX;
-    for peer in (0..).map(AccountId).take(step.membership.registry.account_count()) {
+    for peer in step.membership.clone().committee.members() {
         let mut progress = failure_backup.progress[peer.index()];
         let is_urgent = progress.stored_count < required_count.min(log.end.count);
         let is_due = is_urgent

@@ -4,12 +4,13 @@
 //! member keeps the batch and the cut until it has applied them, so the header can always settle.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::legacy::RemittanceLayout;
 use kupari_types::{
-    AccountId, Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree,
+    AccountId, Batch, Digest, Epoch, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree,
     SignedHeader,
 };
 
@@ -62,12 +63,18 @@ pub(crate) enum Refusal {
 #[derive(Debug, PartialEq)]
 pub(crate) struct EndorsementPermit {
     root: Digest,
+    epochs: Option<RangeInclusive<Epoch>>,
     new_locks: Vec<Arc<Batch>>,
 }
 
 impl EndorsementPermit {
     pub fn root(&self) -> Digest {
         self.root
+    }
+
+    /// Iterates over the epochs in which the bundle may be endorsed, in increasing order.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = Epoch> + use<> {
+        self.epochs.clone().into_iter().flatten()
     }
 
     pub fn new_locks(&self) -> &[Arc<Batch>] {
@@ -126,7 +133,7 @@ impl<'a> Voter<'a> {
             Err(Refusal::Objections(layout_objections))
         } else {
             let root = MerkleTree::compute_root(batches.iter().map(|batch| *batch.digest()));
-            Ok(EndorsementPermit { root, new_locks })
+            Ok(EndorsementPermit { root, epochs: self.list_signed_epochs(), new_locks })
         }
     }
 

@@ -71,7 +71,8 @@ impl ReleasedHeaders {
             .saturating_sub(lock_count);
         let entry = self.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
         entry.is_some_and(|(serial, _)| {
-            let auditors = self.audited_serials.values().filter(|&audited| audited > serial);
+            let auditors = membership.committee.members();
+            let auditors = auditors.filter(|&member| self.get_audited_serial(member) > *serial);
             auditors.count() < membership.committee.quorum_size()
         })
     }

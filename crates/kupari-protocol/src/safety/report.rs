@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{AccountId, Batch, Generation};
+use kupari_types::{AccountId, Batch, MemberSet};
 
 use super::Voter;
 
-/// The right to report on seals, once the block that shows their start is committed. From then on
-/// no leader of the member endorses the sealed generations.
+/// The right to report on seals or a handover, once the view that it rests on is committed. From then on
+/// no leader of the member endorses the sealed generations or the stopped epochs.
 #[derive(Debug, PartialEq)]
-pub(crate) struct ReportPermit(Vec<(AccountId, Generation)>);
+pub(crate) struct ReportPermit(pub(super) Transaction);
 
 impl ReportPermit {
     pub fn into_transaction(self) -> Transaction {
-        Transaction::ReportSeals(self.0)
+        self.0
     }
 }
 
@@ -23,19 +23,31 @@ impl Voter<'_> {
     ///
     /// An abstainer may have forgotten an endorsement, so its report must not count toward the quorum.
     /// It follows that quorum, because after a restore of the ledger a seal can need every member's.
-    pub fn permit_reports(&self, member: AccountId) -> Option<ReportPermit> {
+    ///
+    /// The heads of the `unsettleable_payers` spend a payment that an earlier seal has omitted. They hold up
+    /// a seal without a deadline for one closing window, like any other seal.
+    pub fn permit_reports(
+        &self,
+        member: AccountId,
+        unsettleable_payers: &MemberSet,
+    ) -> Option<ReportPermit> {
+        let committee = self.membership.get_current_committee();
+        let window = self.membership.config.genesis().parameters.closing_window_blocks;
         let accounts = self.membership.registry.accounts().zip(&self.view.accounts);
         let reportable = accounts.filter(|&(payer, account)| {
             let Some(seal) = &account.seal else { return false };
-            let has_quorum = seal.reporters.len() >= self.membership.committee.quorum_size();
-            !seal.reporters.contains(member)
+            let has_quorum = committee.has_quorum(&seal.reporters);
+            let is_abandoned = unsettleable_payers.contains(payer)
+                && seal.start_height.saturating_add(window) <= self.view.height;
+            committee.contains(member)
+                && !seal.reporters.contains(member)
                 && !self.is_rollback_unchecked
                 && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum)
-                && self.is_chain_on_ledger(payer)
+                && (self.is_chain_on_ledger(payer) || is_abandoned)
         });
         let reports: Vec<_> =
             reportable.map(|(payer, account)| (payer, account.generation)).collect();
-        (!reports.is_empty()).then_some(ReportPermit(reports))
+        (!reports.is_empty()).then_some(ReportPermit(Transaction::ReportSeals(reports)))
     }
 
     /// Returns whether the head of `payer` is from the seal that closed its account, or a later one.

@@ -112,7 +112,7 @@ impl Fixture {
     }
 
     fn can_report(&self) -> bool {
-        self.get_voter().permit_reports(MEMBER).is_some()
+        self.get_voter().permit_reports(MEMBER, &Default::default()).is_some()
     }
 }
 
@@ -291,7 +291,7 @@ fn old_view_and_unchecked_disks_stop_endorsements() {
     assert!(request_permit(Voter { is_rollback_unchecked: true, ..voter }, &batch).is_err());
     fixture.start_seal();
     let voter = Voter { is_rollback_unchecked: true, ..fixture.get_voter() };
-    assert_eq!(voter.permit_reports(MEMBER), None);
+    assert_eq!(voter.permit_reports(MEMBER, &Default::default()), None);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 
 use super::gate::{Action, Gate};
 use super::interval_clock::IntervalClock;
+use super::invalid::InvalidData;
 use super::peers::Peers;
 use crate::api::{RequestError, Response};
 use crate::history::HistoryRecord;
@@ -188,6 +189,9 @@ impl Step {
 
     /// Ignores `peer` for a while, because it sent something that no honest member sends.
     pub fn ban(&mut self, peer: AccountId, reason: &str) {
+        if reason == InvalidData::UNKNOWN_EPOCH.0 {
+            return;
+        }
         tracing::warn!(
             peer = self.membership.registry.get_name(peer),
             reason,
@@ -209,7 +213,9 @@ impl Step {
     }
 
     pub fn list_reachable_peers(&self) -> Vec<AccountId> {
-        let peers = self.membership.registry.accounts().filter(|&member| member != self.member);
+        let (membership, epoch) = (&self.membership, self.membership.epoch());
+        let peers = membership.registry.accounts().filter(|&member| member != self.member);
+        let peers = peers.filter(|&peer| membership.is_endorser(epoch, peer));
         peers.filter(|&peer| self.peers.is_reachable(peer, self.now_ms())).collect()
     }
 

@@ -13,7 +13,7 @@ use kupari_replication::Replica;
 use kupari_types::crypto::{Endorsement, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
-use kupari_types::{AccountId, Certificate, Digest, Membership, SignedHeader};
+use kupari_types::{AccountId, Certificate, Digest, Epoch, Membership, SignedHeader};
 
 use crate::history::HistoryRecord;
 use crate::safety::{AncestorPermit, EndorsementPermit, HeaderPermit, ReportPermit};
@@ -33,7 +33,7 @@ pub(crate) enum Action {
 /// The result of a released [`Action`].
 #[allow(clippy::large_enum_variant, reason = "it is consumed at once")]
 pub(crate) enum Released {
-    Endorsement { aggregator: AccountId, root: Digest, endorsement: Endorsement },
+    Endorsement { aggregator: AccountId, root: Digest, shares: Vec<(Epoch, Endorsement)> },
     Header(SignedHeader),
     Report(Transaction),
     Answer(CallId),
@@ -179,6 +179,7 @@ impl Gate {
     pub fn release(
         &mut self,
         membership: &Membership,
+        member: AccountId,
         replica: &Replica,
         applied_index: u64,
     ) -> Vec<Released> {
@@ -187,11 +188,15 @@ impl Gate {
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, permit } => {
                 let root = permit.root();
-                let message = Certificate::get_endorsed_message(membership, &root);
+                let epochs = permit.iter_epochs().filter(|&it| membership.is_endorser(it, member));
+                let create_share = |epoch| {
+                    let message = Certificate::get_epoch_message(membership, epoch, &root);
+                    (epoch, self.signer.endorse(&message))
+                };
                 Released::Endorsement {
                     aggregator,
                     root,
-                    endorsement: self.signer.endorse(&message),
+                    shares: epochs.map(create_share).collect(),
                 }
             }
             Action::Sign(permit) => {

@@ -1,12 +1,25 @@
 //! Messages that no honest member sends. Their sender is ignored for a while.
 
-use kupari_types::{AccountId, Batch};
+use kupari_types::{AccountId, Batch, CertificateError};
 
 use super::Step;
 
 /// What is wrong with a peer's message.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct InvalidData(pub &'static str);
+
+impl InvalidData {
+    /// A certificate of an epoch that this member has yet to see. Its sender may be honest, and is not ignored.
+    pub const UNKNOWN_EPOCH: Self = Self("certificate of an unknown epoch");
+
+    /// Returns what `error` says about the sender of a certificate.
+    pub fn from_certificate_error(error: CertificateError) -> Self {
+        match error {
+            CertificateError::UnknownEpoch(_) => Self::UNKNOWN_EPOCH,
+            _ => Self("invalid certificate"),
+        }
+    }
+}
 
 /// Checks that `payers` are members, in increasing order.
 pub(crate) fn check_payer_order(

@@ -17,6 +17,7 @@ const FORWARDED_VERIFICATION_LIMITS: ShareLimits =
 
 #[derive(Clone, Default)]
 struct Peer {
+    is_in_committee: bool,
     is_connected: bool,
     banned_until_ms: u64,
 }
@@ -32,6 +33,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(membership: &Membership, member: AccountId) -> Self {
         let mut peers = vec![Peer::default(); membership.registry.account_count()];
+        membership.committee.members().for_each(|it| peers[it.index()].is_in_committee = true);
         peers[member.index()].is_connected = true;
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
         let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
@@ -46,11 +48,13 @@ impl Peers {
     pub fn set_connected(&mut self, member: AccountId, is_connected: bool) {
         let was_connected =
             std::mem::replace(&mut self.peers[member.index()].is_connected, is_connected);
-        self.connected_count =
-            self.connected_count + usize::from(is_connected) - usize::from(was_connected);
+        if self.peers[member.index()].is_in_committee {
+            self.connected_count =
+                self.connected_count + usize::from(is_connected) - usize::from(was_connected);
+        }
     }
 
-    /// Includes this member.
+    /// Counts this member and the connected ones in the committee.
     pub fn connected_count(&self) -> usize {
         self.connected_count
     }

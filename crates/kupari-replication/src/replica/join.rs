@@ -48,6 +48,15 @@ impl Replica {
         }
     }
 
+    /// Forgets the quorum that has answered the join so far.
+    pub(super) fn restart_join_call(&mut self) {
+        if let Role::Leader(leadership) = &mut self.role
+            && let Sharing::Joining(call) = &mut leadership.sharing
+        {
+            *call = Call::new(call.request);
+        }
+    }
+
     pub(super) fn advance_join(&mut self, follower: ReplicaId) {
         match self.get_sharing() {
             Some(Sharing::Unshared) => self.start_join(follower),

@@ -17,6 +17,8 @@ pub(crate) struct LedgerRelay {
     pub swap: Option<(WriterRecord, WriterRecord)>,
     /// The sender gets no new blocks.
     pub is_stalled: bool,
+    /// The latest committee that the sender knows of. `swap` rests on its replies.
+    pub committee_version: u32,
 }
 
 impl Replica {
@@ -52,6 +54,7 @@ impl Replica {
         let is_pair = self.is_pair();
         let Some(sibling) = self.siblings.get_mut(&from).filter(|_| is_pair) else { return };
         let previous = std::mem::replace(&mut sibling.ledger_relay, relay);
+        self.set_committee_version(relay.committee_version);
         let own_block = self.register.relay.block;
         // Each block counts once, so a sibling that is stuck at a discarded one does not hide later ones.
         if let Some((height, record)) = relay.block
@@ -62,6 +65,7 @@ impl Replica {
         }
         // An unshared record deposes this node, so its owner must be able to receive the block with it.
         if let Some((expected, record)) = relay.swap
+            && relay.committee_version == self.get_committee_version()
             && (record.is_shared || self.get_pre_vote(from).is_some())
             && own_block.is_some_and(|(_, own_record)| own_record == expected)
             && self.register.relayed_record.replace(record) != Some(record)

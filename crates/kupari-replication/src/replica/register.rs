@@ -3,6 +3,9 @@
 //! The other members are the register's witnesses. A *complete* quorum of their replies shares an
 //! honest, durable copy with every other quorum. A *partial* one does so only with complete quorums,
 //! so it counts only together with the ledger, which orders the partial ones by compare-and-swap.
+//!
+//! Quorums of different committees need not intersect, so a call counts in one committee only. The new
+//! committee's quorums include what the old one has reported to the ledger.
 
 use kupari_types::Time;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
@@ -99,6 +102,24 @@ impl Replica {
         self.handle_ledger_record(record);
     }
 
+    /// Returns the version of the committee on whose replies the swaps in the outputs rest.
+    pub fn get_committee_version(&self) -> u32 {
+        self.register.relay.committee_version
+    }
+
+    /// Discards the replies and swaps of earlier committees than `version`. It must precede any record
+    /// from a block that has that committee.
+    pub fn set_committee_version(&mut self, version: u32) {
+        if version <= self.get_committee_version() {
+            return;
+        }
+        self.register.relay =
+            LedgerRelay { committee_version: version, swap: None, ..self.register.relay };
+        self.outputs.retain(|output| !matches!(output, Output::SwapWriterRecord { .. }));
+        self.takeover.drop_claim();
+        self.restart_join_call();
+    }
+
     pub(super) fn handle_ledger_record(&mut self, record: WriterRecord) {
         self.register.ledger_record = Some(record);
         self.register.relay.swap = None;
@@ -138,10 +159,13 @@ impl Replica {
     }
 
     pub(super) fn record_witness_quorum(&mut self, quorum: WitnessQuorum) {
+        self.set_committee_version(quorum.committee_version);
         self.highest_ballot = self.highest_ballot.max(quorum.promised);
         self.learn_record(quorum.record);
-        self.record_claim_quorum(&quorum);
-        self.record_join_quorum(&quorum);
+        if quorum.committee_version == self.get_committee_version() {
+            self.record_claim_quorum(&quorum);
+            self.record_join_quorum(&quorum);
+        }
     }
 
     /// Takes note of a `record` that was sent to a witness or that the ledger holds. It deposes the

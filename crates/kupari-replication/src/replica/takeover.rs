@@ -80,6 +80,10 @@ impl Takeover {
         (self.claim_count, self.next_claim_ms) = (0, 0);
     }
 
+    pub fn drop_claim(&mut self) {
+        self.claim = None;
+    }
+
     /// Drops a claim whose eligibility was decided without the new `highest` record.
     pub fn drop_obsolete_claim(&mut self, highest: WriterRecord) {
         self.claim.take_if(|claim| match claim.phase {

@@ -32,7 +32,13 @@ fn can_resume_alone(log_version: Option<u64>, sole_writer: Option<u8>) -> bool {
             let (promised, record) = (request.get_ballot(), WriterRecord::default());
             replica.handle_witness_quorum(
                 now,
-                WitnessQuorum { request, is_complete: true, promised, record },
+                WitnessQuorum {
+                    request,
+                    committee_version: 0,
+                    is_complete: true,
+                    promised,
+                    record,
+                },
             );
         }
     }

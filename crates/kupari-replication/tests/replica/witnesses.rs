@@ -50,7 +50,13 @@ impl Witnesses {
             (promised, record) = (promised.max(copy.0), record.max(copy.1));
         }
         copies.fill((promised, record));
-        Some(WitnessQuorum { request, is_complete: copies.len() == 2, promised, record })
+        Some(WitnessQuorum {
+            request,
+            committee_version: 0,
+            is_complete: copies.len() == 2,
+            promised,
+            record,
+        })
     }
 }
 

@@ -256,7 +256,10 @@ impl Simulation {
         let shares: Vec<_> =
             signers.iter().map(|signer| RecordingSigner::new(signer).endorse(&message)).collect();
         let aggregate = self.membership.registry.verifier().aggregate_endorsements(&shares)?;
-        let certificate = Certificate::new(root, signers, aggregate);
+        let certificate = Certificate {
+            epoch: self.membership.epoch(),
+            ..Certificate::new(root, signers, aggregate)
+        };
         certificate.verify(&self.membership).is_ok().then(|| Arc::new(certificate))
     }
 

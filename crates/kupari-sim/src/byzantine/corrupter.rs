@@ -182,7 +182,7 @@ impl<R: Rng> Corrupter<'_, R> {
             }
             (
                 Behavior::CancellingShares,
-                PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }),
+                PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement, .. }),
             ) if root.0[0] <= self.max_cancelling_root_byte => {
                 let rank =
                     self.coalition.iter().take_while(|&member| member != self.sender).count();

@@ -29,7 +29,8 @@ impl Checker {
         if self.is_voting(member)
             && byzantine_count + self.unrecovered.len() >= self.fault_tolerance
             || self.is_intact(member)
-                && byzantine_count + self.rolled_back.len() + 1 >= self.quorum_size
+                && byzantine_count + self.rolled_back.len() + 1
+                    > (self.rollback_counts.len() + self.fault_tolerance) / 2
         {
             return false;
         }

@@ -50,7 +50,10 @@ impl Simulation {
             let totals = [
                 deposited,
                 account.released,
-                (genesis.bond_minor - account.bond).into(),
+                match self.membership.roster().is_unbonded(member) {
+                    true => 0,
+                    false => (genesis.bond_minor - account.bond).into(),
+                },
                 account.rewarded,
             ];
             require!(

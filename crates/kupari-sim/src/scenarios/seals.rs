@@ -35,7 +35,7 @@ fn start_members(member_count: usize) -> Outcome<Simulation> {
 }
 
 impl Simulation {
-    fn restore_member(&mut self, member: AccountId, image: DiskImage) -> Outcome {
+    pub(super) fn restore_member(&mut self, member: AccountId, image: DiskImage) -> Outcome {
         self.checker.note_rollback(member);
         self.replace_disk(self.get_hosts(member)[0], image);
         self.start_member(member)

@@ -51,6 +51,9 @@ pub struct Account {
     /// The bond.
     #[serde(with = "decimal")]
     pub bond_minor: u128,
+    /// The bond that has returned to the wallet, together with the rewards. Absent if it is 0.
+    #[serde(with = "decimal", default, skip_serializing_if = "is_zero")]
+    pub returned_bond_minor: u128,
     /// The sum of all deposits, including the opening one.
     #[serde(with = "decimal")]
     pub deposited_minor: u128,
@@ -78,6 +81,10 @@ pub enum Status {
     Slashed,
 }
 
+fn is_zero(amount: &u128) -> bool {
+    *amount == 0
+}
+
 impl AccountList {
     /// Returns the JSON form of `view`.
     pub fn from_view(membership: &Membership, view: &LedgerView) -> Self {
@@ -88,7 +95,10 @@ impl AccountList {
             is_halted: view.is_halted,
             forfeited_minor: view.forfeited,
             data: accounts
-                .map(|(id, it)| Account::from_view(membership.registry.get_name(id), it))
+                .map(|(id, account)| Account {
+                    returned_bond_minor: view.get_returned_bond(membership, id).into(),
+                    ..Account::from_view(membership.registry.get_name(id), account)
+                })
                 .collect(),
         }
     }
@@ -109,6 +119,7 @@ impl Account {
             settled_minor: account.settled,
             wallet_minor: account.wallet,
             bond_minor: account.bond.into(),
+            returned_bond_minor: 0,
             deposited_minor: account.deposited,
             withdrawn_minor: account.withdrawn,
             rewarded_minor: account.rewarded,

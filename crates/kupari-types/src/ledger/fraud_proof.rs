@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::LedgerView;
+use super::{Governance, LedgerView};
 use crate::{CertificateVerifier, CutEntry, CutError, Head, MemberSet, Membership, SignedHeader};
 
 /// Evidence that costs a member its bond.
@@ -26,6 +26,8 @@ pub enum FraudProofError {
     NoConflict,
     #[error("payer's signature of a header is invalid")]
     InvalidSignature,
+    #[error("the epoch of a certificate has expired")]
+    Expired,
     #[error(transparent)]
     InvalidHead(#[from] CutError),
 }
@@ -108,11 +110,23 @@ impl FraudProof {
         matches!(self, Self::ConflictingCertificates(_) | Self::ShrunkTotals(_))
     }
 
-    /// Returns whether `view` already shows every effect of this proof.
+    /// Returns whether a certificate in the proof is of an epoch whose signers may have no bond.
+    pub fn is_expired(&self, governance: &Governance) -> bool {
+        let is_expired =
+            |head: &Head| head.certified.certificate.epoch < governance.first_bonded_epoch;
+        match self {
+            Self::DoubleSpend(_) => false,
+            Self::ShrunkTotals(entries) => entries.iter().any(|entry| is_expired(&entry.head)),
+            Self::ConflictingCertificates(heads) => heads.iter().any(|head| is_expired(head)),
+        }
+    }
+
+    /// Returns whether `view` already shows every effect of this proof, or the proof has expired.
     pub fn is_resolved(&self, view: &LedgerView) -> bool {
         let is_slashed =
             |index: usize| view.accounts.get(index).is_some_and(|account| account.is_slashed);
-        (view.is_halted || !self.halts_payouts())
-            && self.get_offenders().iter().all(|member| is_slashed(member.index()))
+        self.is_expired(&view.governance)
+            || (view.is_halted || !self.halts_payouts())
+                && self.get_offenders().iter().all(|member| is_slashed(member.index()))
     }
 }

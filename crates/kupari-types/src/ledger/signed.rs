@@ -12,7 +12,7 @@ use crate::{AccountId, Digest, Domain, Membership};
 /// Every transaction is idempotent, so there is no nonce for a member's nodes to agree on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedTransaction {
-    /// The sender and its signature. Only a fraud proof may have none.
+    /// The sender and its signature. Only a fraud proof and an owner's request may have none.
     pub authorization: Option<(AccountId, Signature)>,
     /// A recent block. The ledger refuses the transaction once this block is old and remembers it
     /// until then, so a replay never uses the sender's quota.

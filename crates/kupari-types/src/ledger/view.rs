@@ -1,15 +1,21 @@
 //! The public state of the ledger after one block.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::v7::ViewSuffix;
-use super::{AccountStatus, AccountView, BlockId, Lineage, WalletTransfer, WriterRecord};
+use super::{
+    AccountStatus, AccountView, BlockId, Governance, Lineage, WalletTransfer, WriterRecord,
+};
+use crate::encoding::create_decode_error;
 use crate::{AccountId, Digest, Membership};
 
-/// The other bits of its byte belong to [`ViewSuffix`].
+/// The other bits of their byte belong to [`ViewSuffix`].
 const HALTED_FLAG: u8 = 1;
+/// The view has a [`Governance`] other than the default, so the views of earlier releases keep their bytes.
+const GOVERNANCE_FLAG: u8 = 8;
 
 /// The public state of the ledger after one block. A ledger that has lost both copies is rebuilt from
 /// this and the members' cuts.
@@ -37,17 +43,25 @@ pub struct LedgerView {
     pub transfer_count: u64,
     /// The latest of them, oldest first, so that a backup that lacks them can be completed.
     pub recent_transfers: Vec<WalletTransfer>,
+    /// The owners, the committees and their changes.
+    pub governance: Arc<Governance>,
     /// Empty, unless an earlier version signed the view.
     pub legacy_suffix: ViewSuffix,
 }
 
 impl BorshSerialize for LedgerView {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = (u8::from(self.is_halted) * HALTED_FLAG) | self.legacy_suffix.get_flags();
+        let has_governance = *self.governance != Governance::default();
+        let flags = (u8::from(self.is_halted) * HALTED_FLAG)
+            | (u8::from(has_governance) * GOVERNANCE_FLAG)
+            | self.legacy_suffix.get_flags();
         (self.get_stamp(), self.checkpoint_height, self.settlement_count, flags)
             .serialize(writer)?;
         (self.forfeited, &self.accounts, &self.lineage).serialize(writer)?;
         (self.transfer_count, &self.recent_transfers).serialize(writer)?;
+        if has_governance {
+            self.governance.serialize(writer)?;
+        }
         self.legacy_suffix.write_fields(writer)
     }
 }
@@ -59,6 +73,12 @@ impl BorshDeserialize for LedgerView {
             <(_, _, u8)>::deserialize_reader(reader)?;
         let (forfeited, accounts, lineage, transfer_count, recent_transfers) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let governance: Option<Governance> = (flags & GOVERNANCE_FLAG != 0)
+            .then(|| Governance::deserialize_reader(reader))
+            .transpose()?;
+        if governance == Some(Governance::default()) {
+            return Err(create_decode_error("a view has invalid flags"));
+        }
         Ok(Self {
             height,
             time_ms,
@@ -71,7 +91,11 @@ impl BorshDeserialize for LedgerView {
             lineage,
             transfer_count,
             recent_transfers,
-            legacy_suffix: ViewSuffix::read_fields(reader, flags & !HALTED_FLAG)?,
+            governance: governance.unwrap_or_default().into(),
+            legacy_suffix: ViewSuffix::read_fields(
+                reader,
+                flags & !(HALTED_FLAG | GOVERNANCE_FLAG),
+            )?,
         })
     }
 }
@@ -119,6 +143,7 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
+            governance: Arc::default(),
             legacy_suffix: ViewSuffix::default(),
         }
     }
@@ -126,6 +151,12 @@ impl LedgerView {
     /// Returns the account of `member`, which must be in range.
     pub fn get_account(&self, member: AccountId) -> &AccountView {
         &self.accounts[member.index()]
+    }
+
+    /// Returns the bond of `member` if that has returned to its wallet, and 0 otherwise.
+    pub fn get_returned_bond(&self, membership: &Membership, member: AccountId) -> u64 {
+        let is_returned = self.governance.roster.is_unbonded(member);
+        if is_returned { membership.config.genesis().members[member.index()].bond_minor } else { 0 }
     }
 
     /// Returns the id of the block.
@@ -189,6 +220,8 @@ impl LedgerView {
         let counters = self.accounts.iter().flat_map(list_counters);
         let other_counters = other.accounts.iter().flat_map(list_counters);
         counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
+            || !self.governance.roster.extends(&other.governance.roster)
+            || self.governance.first_bonded_epoch < other.governance.first_bonded_epoch
     }
 
     /// Returns the number of seals that have ended, or that a restore has replaced.

@@ -1,17 +1,27 @@
 //! The members that endorse, and the size of their quorum.
 
-use crate::AccountId;
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::encoding::create_decode_error;
+use crate::{AccountId, MemberSet};
 
 /// The accounts whose endorsements count toward a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     /// In increasing order, and not empty.
     members: Vec<AccountId>,
+    fault_tolerance: usize,
 }
 
 impl Committee {
-    pub(super) fn new(members: Vec<AccountId>) -> Self {
-        Self { members }
+    /// Returns the committee of `members`, unless there is none. Its f is the value nearest to
+    /// `fault_tolerance` within `floor((n - 1) / 3) <= f < n`.
+    pub fn new(members: &MemberSet, fault_tolerance: usize) -> Option<Self> {
+        let max_tolerance = members.len().checked_sub(1)?;
+        let fault_tolerance = fault_tolerance.clamp(max_tolerance / 3, max_tolerance);
+        Some(Self { members: members.iter().collect(), fault_tolerance })
     }
 
     /// Returns the number of members, n.
@@ -21,7 +31,7 @@ impl Committee {
 
     /// Returns the largest tolerated number of Byzantine members, f.
     pub fn fault_tolerance(&self) -> usize {
-        (self.member_count() - 1) / 3
+        self.fault_tolerance
     }
 
     /// Returns the number of endorsements in a certificate, q.
@@ -40,5 +50,30 @@ impl Committee {
     /// Returns whether `account` is a member.
     pub fn contains(&self, account: AccountId) -> bool {
         self.members.binary_search(&account).is_ok()
+    }
+
+    /// Returns the number of `accounts` that are members.
+    pub fn count_members(&self, accounts: &MemberSet) -> usize {
+        self.members().filter(|&member| accounts.contains(member)).count()
+    }
+
+    /// Returns whether `accounts` include a quorum of the members.
+    pub fn has_quorum(&self, accounts: &MemberSet) -> bool {
+        self.count_members(accounts) >= self.quorum_size()
+    }
+}
+
+impl BorshSerialize for Committee {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (MemberSet::from_iter(self.members()), self.fault_tolerance as u32).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Committee {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (members, fault_tolerance) = <(MemberSet, u32)>::deserialize_reader(reader)?;
+        Self::new(&members, fault_tolerance as usize)
+            .filter(|committee| committee.fault_tolerance == fault_tolerance as usize)
+            .ok_or_else(|| create_decode_error("committee is empty, or its f is out of range"))
     }
 }

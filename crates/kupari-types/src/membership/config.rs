@@ -1,16 +1,19 @@
 //! What never changes in a network.
 
+use std::sync::Arc;
+
 use crate::{AccountId, Currency, Digest, Genesis};
 
 /// A validated [`Genesis`] with its hash.
+#[derive(Clone)]
 pub struct NetworkConfig {
-    genesis: Genesis,
+    genesis: Arc<Genesis>,
     network_id: Digest,
 }
 
 impl NetworkConfig {
     pub(super) fn new(genesis: Genesis) -> Self {
-        Self { network_id: genesis.compute_network_id(), genesis }
+        Self { network_id: genesis.compute_network_id(), genesis: genesis.into() }
     }
 
     /// Returns the genesis file.

@@ -1,22 +1,24 @@
 //! The accounts that may pay and be paid.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use crate::crypto::Verifier;
 use crate::{AccountId, Genesis};
 
 /// The name and the keys of every account, whether or not it endorses.
+#[derive(Clone)]
 pub struct AccountRegistry {
     names: Vec<String>,
     ids_by_name: HashMap<String, AccountId>,
-    verifier: Box<dyn Verifier>,
+    verifier: Arc<dyn Verifier>,
 }
 
 impl AccountRegistry {
     pub(super) fn new(genesis: &Genesis, verifier: Box<dyn Verifier>) -> Self {
         let names = Vec::from_iter(genesis.members.iter().map(|member| member.name.clone()));
         let ids_by_name = names.iter().cloned().zip((0..).map(AccountId)).collect();
-        Self { names, ids_by_name, verifier }
+        Self { names, ids_by_name, verifier: verifier.into() }
     }
 
     /// Returns the verifier of the accounts' signatures.

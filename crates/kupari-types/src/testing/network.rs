@@ -159,6 +159,7 @@ impl TestNetwork {
             signers.iter().copied().collect(),
             self.membership.registry.verifier().aggregate_endorsements(&shares).expect("valid"),
         );
+        let certificate = Certificate { epoch: self.membership.epoch(), ..certificate };
         Arc::new(Head::new(batch, &Arc::new(certificate), &tree, 0))
     }
 

@@ -26,16 +26,11 @@ pub async fn run(args: Args) -> Result<()> {
     let name = &setup.config.member;
     ensure!(args.yes, "closing the account of {name} cannot be undone; pass --yes to confirm");
     let session = LedgerSession::for_member(&args.ledger, &setup)?;
-    // A member that has lost its data can still close.
-    let state = read_member_state(&setup);
-    match &state {
-        Ok(state) => submit_cut(&session, &setup, state).await.context("the account stays open")?,
-        Err(error) => tracing::warn!("closing without this node's checkpoint: {error:#}"),
-    }
+    let state = submit_stored_cut(&session, &setup).await?;
     session.execute_transaction(&Transaction::CloseAccount).await?;
     let account = Account::from_view(name, session.get_view().await?.get_account(setup.member));
     let closing_height = account.closing_height.context("the ledger does not show the closing")?;
-    if let Ok(state) = &state {
+    if let Some(state) = &state {
         let result = submit_own_locks(&session, &setup, state).await;
         result.context("the account is closing, but its seal may lack the pending batch")?;
     }
@@ -49,6 +44,20 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Submits the checkpoint of the node's data directory, and returns its state if that is readable. A member
+/// that has lost its data can still close.
+pub(super) async fn submit_stored_cut(
+    session: &LedgerSession<'_>,
+    setup: &Setup,
+) -> Result<Option<MemberState>> {
+    let state = read_member_state(setup);
+    match &state {
+        Ok(state) => submit_cut(session, setup, state).await.context("the account stays open")?,
+        Err(error) => tracing::warn!("closing without this node's checkpoint: {error:#}"),
+    }
+    Ok(state.ok())
 }
 
 /// Submits the node's checkpoint, so that the seal keeps those payments even if no node reaches the

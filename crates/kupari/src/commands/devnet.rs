@@ -76,6 +76,15 @@ enum Action {
         #[arg(long, default_value = "10s", value_parser = parse_duration)]
         delay: Duration,
     },
+    /// Have a member leave, and wait until it is out of the committee. Its nodes keep running.
+    RemoveMember {
+        /// The index of the member.
+        #[arg(long, value_name = "N")]
+        member: u16,
+        /// Have the other members vote it out instead.
+        #[arg(long)]
+        evict: bool,
+    },
     /// Stop every process. The data stays.
     Down,
     /// Show the state of every node.
@@ -200,6 +209,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Partition { sides } => {
             devnet.partition(&sides.iter().map(|side| side.0.clone()).collect::<Vec<_>>())?;
         }
+        &Action::RemoveMember { member, evict } => devnet.remove_member(member, evict).await?,
         Action::Heal => devnet.heal()?,
         Action::Down => devnet.down()?,
         Action::Wait { timeout } => devnet.wait_until_ready(&devnet.list_nodes(), *timeout).await?,

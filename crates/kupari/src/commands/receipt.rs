@@ -66,6 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
             let document = read_receipt(&receipt_file)?;
             let membership = load_membership(&genesis)?;
             let verify_document = || -> Result<()> {
+                let membership = document.extend_membership(&membership)?;
                 let receipt = document.decode_proof(&membership)?;
                 Ok(receipt.verify(&mut CertificateVerifier::new(membership.clone(), 1))?)
             };

@@ -13,6 +13,7 @@ mod hosts;
 mod ledger;
 mod linearizability;
 mod links;
+mod membership;
 mod payments;
 mod preload;
 mod promises;

@@ -84,7 +84,7 @@ fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
         let message = Certificate::get_endorsed_message(&network.membership, &root);
         for signer in [own_payer, blocking_payer, certified_payer] {
             let endorsement = network.keys[signer.index()].endorse(&message);
-            aggregator.handle_endorsement(signer, &root, endorsement);
+            aggregator.handle_endorsement(&step, signer, &root, 0, endorsement);
         }
         aggregator.collect_shares(&mut step, &ranking, &relay);
         assert!(aggregator.rounds.iter().all(|round| round.root != root));

@@ -61,7 +61,7 @@ impl Relay {
             return None;
         }
         let payload = encode_payload(bundle);
-        let plan = Plan::new(step.membership.committee.member_count(), payload.len());
+        let plan = Plan::new(step.membership.registry.account_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
         let groups = self.routes.get_groups(step.now, &step.membership, topology, plan, peers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);

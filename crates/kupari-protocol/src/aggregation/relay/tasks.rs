@@ -28,7 +28,7 @@ pub(super) fn verify_task(
     layout: &ShardLayout,
     task: &RelayTask,
 ) -> Result<Vec<ReceivedShard>, InvalidData> {
-    let plan = Plan::new(membership.committee.member_count(), layout.payload_bytes as usize);
+    let plan = Plan::new(membership.registry.account_count(), layout.payload_bytes as usize);
     let shards = Vec::from_iter(task.shards.iter().cloned().map(ReceivedShard::from));
     let is_valid = (layout.data_count, layout.total_count) == (plan.data_count, plan.total_count)
         && task.recipients.iter().all(|member| membership.registry.contains(member))

@@ -20,6 +20,7 @@ impl MemberState {
                 && rank_proof(other) >= rank_proof(proof)
         };
         (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
+            && !proof.is_expired(&self.chain.ledger.governance)
             && !self.chain.evidence.iter().any(is_equivalent)
     }
 

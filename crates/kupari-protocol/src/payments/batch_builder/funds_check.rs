@@ -133,7 +133,7 @@ impl FundsQueryRound {
         if self.ledger_height.is_none() {
             step.effects.push(Effect::QueryLedgerHeight { nonce });
         }
-        for member in step.membership.registry.accounts() {
+        for member in step.membership.clone().committee.members() {
             if !self.covered_members.contains(member) {
                 step.send(member, PaymentsMessage::FundsQuery { nonce });
             }

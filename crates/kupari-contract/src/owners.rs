@@ -1,0 +1,165 @@
+//! Owners' requests: their keys, leaving, votes and the dissolution.
+
+use kupari_types::crypto::PublicKey;
+use kupari_types::ledger::{Motion, OwnerAction, SignedOwnerRequest, Tally};
+use kupari_types::{AccountId, MemberSet};
+
+use crate::contract::compute_closing_height;
+use crate::{Contract, ExecutionError};
+
+impl Contract {
+    /// Executes `signed`, unless it is the account's latest request. Returns whether it did.
+    pub(crate) fn execute_owner_request(
+        &mut self,
+        signed: &SignedOwnerRequest,
+    ) -> Result<bool, ExecutionError> {
+        let (request, governance) = (&signed.request, &self.state.governance);
+        let (account, digest) = (request.account, request.compute_digest(&self.membership));
+        let owner = governance.get_owner(account);
+        if owner.latest_request == digest {
+            return Ok(false);
+        }
+        // An earlier request of this block may have replaced the key that the mempool has checked.
+        if !signed.verify(&self.membership, governance) {
+            return Err(ExecutionError::NeedsOwnerKey);
+        }
+        if request.serial != owner.request_count {
+            let (found, expected) = (request.serial, owner.request_count);
+            return Err(ExecutionError::WrongSerial { found, expected });
+        }
+        if request.expiry_height < self.state.height {
+            return Err(ExecutionError::ExpiredRequest(request.expiry_height));
+        }
+        match &request.action {
+            &OwnerAction::SetOwnerKey(key) => self.set_owner_key(account, key)?,
+            OwnerAction::Leave => self.remove_member(account),
+            OwnerAction::Vote { committee_version, motions } => {
+                self.add_votes(account, *committee_version, motions)?
+            }
+            OwnerAction::Dissolve => self.dissolve_network(account)?,
+        }
+        let owner = self.state.governance.owners.entry(account).or_default();
+        (owner.request_count, owner.latest_request) = (request.serial + 1, digest);
+        Ok(true)
+    }
+
+    /// Starts closing the account of `sender`, if its node key is also its owner key.
+    pub(crate) fn close_with_node_key(
+        &mut self,
+        sender: AccountId,
+    ) -> Result<bool, ExecutionError> {
+        match self.state.governance.get_owner(sender).key {
+            Some(_) => Err(ExecutionError::NeedsOwnerKey),
+            None => Ok(self.close_account(sender)),
+        }
+    }
+
+    fn close_account(&mut self, account: AccountId) -> bool {
+        let closing_height = compute_closing_height(&self.membership, self.state.height);
+        self.state.accounts[account.index()].start_closing(self.state.height, closing_height)
+    }
+
+    fn set_owner_key(&mut self, account: AccountId, key: PublicKey) -> Result<(), ExecutionError> {
+        let members = &self.membership.config.genesis().members;
+        if !key.is_valid() || members.iter().any(|member| member.signing_key == key) {
+            return Err(ExecutionError::InvalidOwnerKey);
+        }
+        self.state.governance.owners.entry(account).or_default().key = Some(key);
+        Ok(())
+    }
+
+    /// Closes `account`, and omits it from the next committee.
+    fn remove_member(&mut self, account: AccountId) {
+        self.close_account(account);
+        if self.membership.get_latest_committees()[1].contains(account) {
+            self.state.governance.departures.insert(account);
+        }
+    }
+
+    fn add_votes(
+        &mut self,
+        voter: AccountId,
+        committee_version: u32,
+        motions: &[Motion],
+    ) -> Result<(), ExecutionError> {
+        let membership = self.membership.clone();
+        let (committee, expected) = (&membership.committee, membership.get_committee_version());
+        if !committee.contains(voter) {
+            return Err(ExecutionError::NotInCommittee(voter));
+        }
+        if committee_version != expected {
+            return Err(ExecutionError::WrongCommittee { found: committee_version, expected });
+        }
+        motions.iter().try_for_each(|&motion| self.validate_motion(motion))?;
+        for &motion in motions {
+            let votes = &mut self.state.governance.votes;
+            let empty = Tally { start_height: self.state.height, voters: MemberSet::default() };
+            let tally = votes.entry(motion).or_insert(empty);
+            tally.voters.insert(voter);
+            let needs_quorum = match motion {
+                Motion::Evict(member) => self.state.accounts[member.index()].is_active(),
+                _ => true,
+            };
+            if !needs_quorum || committee.has_quorum(&tally.voters) {
+                votes.remove(&motion);
+                self.execute_motion(motion);
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_motion(&self, motion: Motion) -> Result<(), ExecutionError> {
+        let committee = self.membership.get_latest_committees()[1];
+        match motion {
+            Motion::Evict(member) if !self.membership.registry.contains(member) => {
+                Err(ExecutionError::NotInCommittee(member))
+            }
+            Motion::SetFaultTolerance(count) if count as usize >= committee.member_count() => {
+                Err(ExecutionError::InvalidFaultTolerance(committee.member_count()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn execute_motion(&mut self, motion: Motion) {
+        match motion {
+            Motion::Evict(member) => self.remove_member(member),
+            Motion::SetFaultTolerance(count) => {
+                self.state.governance.next_fault_tolerance = Some(count)
+            }
+        }
+    }
+
+    /// Deletes the tallies whose first vote is one closing window old.
+    pub(crate) fn expire_votes(&mut self) {
+        let (membership, height) = (&self.membership, self.state.height);
+        let votes = &mut self.state.governance.votes;
+        votes.retain(|_, tally| height < compute_closing_height(membership, tally.start_height));
+    }
+
+    /// Closes every account, if no member is open or the committee has lacked a quorum for two closing windows.
+    fn dissolve_network(&mut self, sender: AccountId) -> Result<(), ExecutionError> {
+        let (membership, state) = (self.membership.clone(), &self.state);
+        if !membership.committee.contains(sender) {
+            return Err(ExecutionError::NotInCommittee(sender));
+        }
+        let window = membership.config.genesis().parameters.closing_window_blocks;
+        let is_old = |height: u64| height.saturating_add(window.saturating_mul(2)) <= state.height;
+        let governance = &state.governance;
+        let stall_height = match governance.roster.is_joint() {
+            true => Some(governance.epoch_height),
+            false => governance.stall_height,
+        };
+        let heads = membership.registry.accounts().filter_map(|it| state.accepted.get_head(it));
+        let mut certified_heads = heads.filter(|head| !head.is_from_ledger());
+        let is_stalled = stall_height.is_some_and(is_old)
+            && certified_heads.all(|head| is_old(head.header().block_height));
+        let mut members = membership.committee.members();
+        if !is_stalled && members.any(|member| state.accounts[member.index()].is_active()) {
+            return Err(ExecutionError::NotDissolvable);
+        }
+        membership.registry.accounts().for_each(|account| _ = self.close_account(account));
+        self.state.governance.is_dissolved = true;
+        Ok(())
+    }
+}

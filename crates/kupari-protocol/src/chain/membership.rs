@@ -1,0 +1,49 @@
+//! Keeps the leader's membership at the roster of its view, and decides which epochs' certificates count.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::LedgerView;
+use kupari_types::{AccountId, Certificate, Membership};
+
+use crate::chain::Chain;
+use crate::safety::Voter;
+use crate::step::Step;
+
+/// Takes the epochs of the observed view. The roles keep the committee that they were built for, until the
+/// node [replaces them](is_committee_outdated).
+pub(super) fn follow_roster(step: &mut Step, chain: &mut Chain) {
+    let roster = &step.state().ledger().governance.roster;
+    if roster != step.membership.roster() {
+        let mut membership = Membership::clone(&step.membership.with_roster(roster));
+        membership.committee = step.membership.committee.clone();
+        step.membership = Arc::new(membership);
+        chain.verifier.update_membership(&step.membership);
+    }
+}
+
+/// Returns whether the roles were built for another committee than that of the `committed` view.
+pub(crate) fn is_committee_outdated(step: &Step, committed: &LedgerView) -> bool {
+    let membership = &step.membership;
+    membership.committee != *membership.get_current_committee()
+        && committed.governance.roster == *membership.roster()
+}
+
+/// Returns whether a verified `certificate` may advance the chain of `payer` under the view of `voter`.
+///
+/// The keys of an expired epoch may sign anything. A view that is a whole closing window old may show such
+/// an epoch as live.
+pub(super) fn is_certificate_live(
+    step: &Step,
+    voter: &Voter<'_>,
+    payer: AccountId,
+    certificate: &Certificate,
+) -> bool {
+    let (view, parameters) = (voter.view, step.membership.config.genesis().parameters);
+    let window_ms = parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
+    let may_miss_expiry =
+        voter.is_view_stale() && step.now.unix_ms.saturating_sub(view.time_ms) >= window_ms;
+    certificate.ledger_signature.is_some()
+        || !may_miss_expiry
+            && certificate.epoch <= view.governance.roster.epoch()
+            && view.governance.accepts_certificate(payer, certificate)
+}

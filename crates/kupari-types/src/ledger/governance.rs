@@ -1,0 +1,131 @@
+//! The ledger's state of owners, votes, handovers and bonds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Motion;
+use crate::crypto::PublicKey;
+use crate::{
+    AccountId, Certificate, Committee, Digest, Epoch, Head, MemberSet, Membership, Roster,
+};
+
+/// The number of blocks for which a [`Transaction::Ready`](super::Transaction::Ready) counts.
+pub const READY_BLOCK_COUNT: u64 = 20;
+/// The number of blocks from a demand to its seal. A member waits as long before it demands one.
+pub const DEMAND_BLOCK_COUNT: u64 = 20;
+/// The most headers in one [`Transaction::DemandSeals`](super::Transaction::DemandSeals).
+pub const MAX_DEMAND_COUNT: usize = 8;
+
+/// The part of the ledger's state that concerns the membership. All of it is in each view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Governance {
+    /// The committees and the epoch.
+    pub roster: Arc<Roster>,
+    /// The block that started the latest epoch.
+    pub epoch_height: u64,
+    /// The block that started the latest finished handover, or 0.
+    pub finished_handover_height: u64,
+    /// The members that have reported on the handover that is under way.
+    pub reporters: MemberSet,
+    /// By payer, the pending demands of that handover, with increasing indexes.
+    pub demands: BTreeMap<AccountId, Vec<Demand>>,
+    /// The payers whose seal a demand has started, and which has no deadline yet.
+    pub demanded_seals: MemberSet,
+    /// By payer with a reserve, the first epoch that was live when its seal ended.
+    pub claim_epochs: BTreeMap<AccountId, Epoch>,
+    /// By pair, the highest ballot that a witness has reported in a handover.
+    pub promised_ballots: BTreeMap<AccountId, u64>,
+    /// Certificates of earlier epochs are no evidence, because their signers may have no bond.
+    pub first_bonded_epoch: Epoch,
+    /// Each later value of `first_bonded_epoch` with the block in which it applies, in order.
+    pub expiries: Vec<(Epoch, u64)>,
+    /// The accounts whose owners have signed a request.
+    pub owners: BTreeMap<AccountId, Owner>,
+    /// The motions that lack a quorum of votes.
+    pub votes: BTreeMap<Motion, Tally>,
+    /// The members that the next committee omits.
+    pub departures: MemberSet,
+    /// The f of the next committee, if a vote has changed it.
+    pub next_fault_tolerance: Option<u32>,
+    /// By account, the block of its latest `Ready` while a handover waits.
+    pub ready_heights: BTreeMap<AccountId, u64>,
+    /// The block since which a handover waits without a ready quorum of the present committee.
+    pub stall_height: Option<u64>,
+    /// Whether an owner has dissolved the network.
+    pub is_dissolved: bool,
+}
+
+/// A demand for a seal, which starts unless the accepted head reaches `index` by `deadline_height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the type documents its fields")]
+pub struct Demand {
+    pub index: u64,
+    pub deadline_height: u64,
+}
+
+/// The owner of an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Owner {
+    /// The owner key, or `None` while that is the node key.
+    pub key: Option<PublicKey>,
+    /// The number of executed requests, which is the `serial` of the next.
+    pub request_count: u64,
+    /// The digest of the latest one, by which a repeat is recognized.
+    pub latest_request: Digest,
+}
+
+/// The votes for one motion. They lapse with their committee, or one closing window after the first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    /// The block of the first vote.
+    pub start_height: u64,
+    /// The members whose owners have voted.
+    pub voters: MemberSet,
+}
+
+impl Governance {
+    /// Returns the owner of `account`.
+    pub fn get_owner(&self, account: AccountId) -> Owner {
+        self.owners.get(&account).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `head` may advance a cut. A retired certificate counts only as a claim on a
+    /// reserve, and only if its epoch was live when the seal ended: otherwise keys without a bond could
+    /// forge the claim.
+    pub fn accepts_head(&self, head: &Head) -> bool {
+        self.accepts_certificate(head.header().payer, &head.certified.certificate)
+    }
+
+    /// Like [`Governance::accepts_head`], for a header of `payer` that `certificate` covers.
+    pub fn accepts_certificate(&self, payer: AccountId, certificate: &Certificate) -> bool {
+        let get_claim_epoch = || self.claim_epochs.get(&payer).copied();
+        certificate.ledger_signature.is_some()
+            || certificate.epoch >= self.roster.get_first_live_epoch()
+            || get_claim_epoch().is_some_and(|epoch| certificate.epoch >= epoch)
+    }
+
+    /// Returns the highest index that a pending demand names for `payer`, or 0.
+    pub fn get_demanded_index(&self, payer: AccountId) -> u64 {
+        self.demands.get(&payer).and_then(|demands| demands.last()).map_or(0, |demand| demand.index)
+    }
+
+    /// Returns the committee of the next handover, if one waits for ready members. `membership` has
+    /// this roster.
+    ///
+    /// A handover that keeps the committee follows each departure, and retires the departed key's last epoch.
+    pub fn find_next_committee(&self, membership: &Membership) -> Option<Committee> {
+        if self.roster.is_joint() || self.is_dissolved {
+            return None;
+        }
+        let current = membership.get_current_committee();
+        let members = current.members().filter(|&member| !self.departures.contains(member));
+        let fault_tolerance =
+            self.next_fault_tolerance.map_or(current.fault_tolerance(), |count| count as usize);
+        let next = Committee::new(&members.collect(), fault_tolerance)?;
+        let [previous, _] = membership.find_committees(self.roster.get_first_live_epoch())?;
+        let has_departed_key = previous.members().any(|member| !current.contains(member));
+        (next != *current || has_departed_key).then_some(next)
+    }
+}

@@ -1,0 +1,114 @@
+//! What only an account's owner key may request. It can be signed offline.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::Governance;
+use crate::crypto::{PublicKey, Signature, Signer};
+use crate::{AccountId, Digest, Domain, Membership};
+
+/// The most motions in one vote.
+pub const MAX_MOTION_COUNT: usize = 128;
+
+/// A change of the committee that needs the votes of a quorum of its members' owners.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Motion {
+    /// Closes this member's account and removes it. If it is closed already, one vote is enough.
+    Evict(AccountId),
+    /// Sets f, which the size of the next committee bounds.
+    SetFaultTolerance(u32),
+}
+
+/// What an owner asks for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum OwnerAction {
+    /// Replaces the owner key.
+    SetOwnerKey(PublicKey),
+    /// Closes the account, and removes it from the next committee.
+    Leave,
+    /// Votes for `motions`.
+    Vote {
+        /// The [`Membership::get_committee_version`] under which the vote counts.
+        committee_version: u32,
+        /// At most [`MAX_MOTION_COUNT`].
+        motions: Vec<Motion>,
+    },
+    /// Closes every account of a network that can no longer form a quorum.
+    Dissolve,
+}
+
+/// An [`OwnerAction`] that the ledger executes at most once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerRequest {
+    /// The owner's account.
+    pub account: AccountId,
+    /// The number of that account's earlier requests.
+    pub serial: u64,
+    /// The last block that may execute the request.
+    pub expiry_height: u64,
+    /// The action.
+    pub action: OwnerAction,
+}
+
+/// An [`OwnerRequest`] with the owner key's signature. Anyone may submit it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedOwnerRequest {
+    /// The request.
+    pub request: OwnerRequest,
+    /// The signature of [`OwnerRequest::compute_digest`].
+    pub signature: Signature,
+}
+
+impl OwnerRequest {
+    /// Returns the next request of `account` after `view`, which is valid for one closing window.
+    pub fn new(
+        membership: &Membership,
+        view: &super::LedgerView,
+        account: AccountId,
+        action: OwnerAction,
+    ) -> Self {
+        let window = membership.config.genesis().parameters.closing_window_blocks;
+        let serial = view.governance.get_owner(account).request_count;
+        Self { account, serial, expiry_height: view.height.saturating_add(window), action }
+    }
+
+    /// Returns the message that the owner signs.
+    pub fn compute_digest(&self, membership: &Membership) -> Digest {
+        Digest::compute(Domain::OwnerRequest, &(membership.config.network_id(), self))
+    }
+
+    /// Signs the request with the owner key.
+    pub fn sign(self, membership: &Membership, signer: &dyn Signer) -> SignedOwnerRequest {
+        let signature = signer.sign(&self.compute_digest(membership));
+        SignedOwnerRequest { request: self, signature }
+    }
+}
+
+impl SignedOwnerRequest {
+    /// Returns whether the signature is by the account's owner key in `governance`.
+    pub fn verify(&self, membership: &Membership, governance: &Governance) -> bool {
+        let (account, message) = (self.request.account, self.request.compute_digest(membership));
+        match governance.get_owner(account).key {
+            Some(key) => key.verify(&message, &self.signature),
+            None => {
+                let verifier = membership.registry.verifier();
+                verifier.verify_signatures(&[(account, message, self.signature)])
+            }
+        }
+    }
+}

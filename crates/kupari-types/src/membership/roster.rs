@@ -1,0 +1,95 @@
+//! Every change of the membership since genesis.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Committee;
+use crate::crypto::{Signature, Signer};
+use crate::{AccountId, Digest, Domain, MemberSet, NetworkConfig};
+
+/// Numbers the periods between the starts and ends of handovers. Epoch 2c belongs to committee c,
+/// and the *joint* epoch 2c + 1 to both c and c + 1.
+pub type Epoch = u32;
+
+/// What a verifier of certificates needs besides the genesis file. It only grows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// The new committee of each handover that has started.
+    committees: Vec<Committee>,
+    /// Whether the last of those handovers is under way.
+    is_joint: bool,
+    /// The accounts whose bonds the ledger has returned.
+    unbonded: MemberSet,
+    /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
+    signature: Option<Signature>,
+}
+
+impl Roster {
+    /// Returns the latest epoch.
+    pub fn epoch(&self) -> Epoch {
+        (2 * self.committees.len() as Epoch).saturating_sub(self.is_joint.into())
+    }
+
+    /// Returns whether a handover is under way.
+    pub fn is_joint(&self) -> bool {
+        self.is_joint
+    }
+
+    /// Returns the first epoch that is not retired: the joint epoch of the latest finished handover.
+    /// The accepted cut, a seal or a reserve covers every certificate of an earlier one.
+    pub fn get_first_live_epoch(&self) -> Epoch {
+        (self.epoch() & !1).saturating_sub(1)
+    }
+
+    /// Starts the handover to `committee`.
+    pub fn start_handover(&mut self, committee: Committee) {
+        self.committees.push(committee);
+        self.is_joint = true;
+    }
+
+    /// Ends the handover that is under way.
+    pub fn finish_handover(&mut self) {
+        self.is_joint = false;
+    }
+
+    /// Returns whether the ledger has returned the bond of `account`, whose key may then sign anything.
+    pub fn is_unbonded(&self, account: AccountId) -> bool {
+        self.unbonded.contains(account)
+    }
+
+    /// Notes that the ledger has returned the bond of `account`.
+    pub fn mark_unbonded(&mut self, account: AccountId) {
+        self.unbonded.insert(account);
+    }
+
+    /// Returns whether this roster equals `earlier` or has grown from it.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        self.epoch() >= earlier.epoch()
+            && self.committees.starts_with(&earlier.committees)
+            && earlier.unbonded.iter().all(|account| self.is_unbonded(account))
+    }
+
+    /// Returns whether this roster has grown from `earlier`.
+    pub fn is_later_than(&self, earlier: &Self) -> bool {
+        self != earlier && self.extends(earlier)
+    }
+
+    /// Signs the roster with the ledger's key.
+    pub fn sign(&mut self, config: &NetworkConfig, ledger_signer: &dyn Signer) {
+        self.signature = Some(ledger_signer.sign(&self.compute_digest(config)));
+    }
+
+    /// Returns whether the ledger has signed the roster.
+    pub fn verify(&self, config: &NetworkConfig) -> bool {
+        let (key, digest) = (config.genesis().ledger_key, self.compute_digest(config));
+        self.signature.is_some_and(|signature| key.verify(&digest, &signature))
+    }
+
+    fn compute_digest(&self, config: &NetworkConfig) -> Digest {
+        let unsigned = Self { signature: None, ..self.clone() };
+        Digest::compute(Domain::LedgerRoster, &(config.network_id(), unsigned))
+    }
+
+    pub(super) fn committees(&self) -> &[Committee] {
+        &self.committees
+    }
+}

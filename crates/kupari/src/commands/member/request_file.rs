@@ -1,0 +1,80 @@
+//! The file that carries an owner's request to an offline machine and back.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use kupari_types::crypto::Signature;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{Motion, OwnerAction, OwnerRequest};
+use kupari_types::{AccountId, Digest, Membership, Roster};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RequestFile {
+    network_id: Digest,
+    pub request: OwnerRequest,
+    pub signature: Option<Signature>,
+    /// The ledger's signed roster, from which the signer learns the names of the accounts.
+    #[serde(with = "hex")]
+    roster: Vec<u8>,
+}
+
+impl RequestFile {
+    pub fn new(membership: &Membership, request: OwnerRequest) -> Self {
+        let (network_id, roster) = (*membership.config.network_id(), encode(membership.roster()));
+        Self { network_id, request, signature: None, roster }
+    }
+
+    /// Returns the file at `path`, and the `genesis` membership with the file's roster.
+    pub fn read(path: &Path, genesis: &Arc<Membership>) -> Result<(Self, Arc<Membership>)> {
+        let (file, name) = (kupari_files::read_json::<Self>(path)?, path.display());
+        ensure!(file.network_id == *genesis.config.network_id(), "{name} is for another network");
+        let roster = decode::<Roster>(&file.roster).ok();
+        let roster = roster.filter(|it| *it == Roster::default() || it.verify(&genesis.config));
+        let roster = roster.with_context(|| format!("the roster in {name} is not the ledger's"))?;
+        Ok((file, genesis.with_roster(&roster.into())))
+    }
+
+    pub fn write_new(&self, path: &Path) -> Result<()> {
+        ensure!(!path.exists(), "{} exists already", path.display());
+        kupari_files::write_json(path, self)?;
+        let expiry_height = self.request.expiry_height;
+        println!(
+            "sign {} with kupari member sign, and submit it by block {expiry_height}",
+            path.display()
+        );
+        Ok(())
+    }
+}
+
+/// Returns what `request` does, for the owner who signs it.
+pub(super) fn describe_request(membership: &Membership, request: &OwnerRequest) -> String {
+    let action = match &request.action {
+        OwnerAction::SetOwnerKey(key) => {
+            format!("replaces its owner key by {}", hex::encode(key.0))
+        }
+        OwnerAction::Leave => "closes its account and leaves the committee".to_owned(),
+        OwnerAction::Vote { motions, .. } => {
+            let motions = motions.iter().map(|&motion| describe_motion(membership, motion));
+            format!("votes to {}", Vec::from_iter(motions).join(", "))
+        }
+        OwnerAction::Dissolve => "dissolves the network".to_owned(),
+    };
+    format!("{} {action}", format_name(membership, request.account))
+}
+
+pub(super) fn describe_motion(membership: &Membership, motion: Motion) -> String {
+    match motion {
+        Motion::Evict(member) => format!("evict {}", format_name(membership, member)),
+        Motion::SetFaultTolerance(count) => format!("tolerate {count} Byzantine members"),
+    }
+}
+
+fn format_name(membership: &Membership, account: AccountId) -> String {
+    match membership.registry.contains(account) {
+        true => membership.registry.get_name(account).to_owned(),
+        false => format!("the unknown account {account}"),
+    }
+}
