@@ -330,6 +330,7 @@ impl<H: HistoryStore> Node<H> {
         // write and nobody waits for the commit, so it is applied in the next step, during the write.
         if self.leader.is_some() || self.write_count == write_count {
             self.apply_committed()?;
+            self.update_leadership()?;
         }
         if let Some((leader, replica, mut committed)) = self.borrow_leader() {
             leader.advance(replica, &mut committed)?;
