@@ -10,8 +10,8 @@ use std::sync::Arc;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::legacy::RemittanceLayout;
 use kupari_types::{
-    AccountId, Batch, Digest, Epoch, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree,
-    SignedHeader,
+    AccountId, Batch, Digest, Epoch, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS,
+    MerkleTree, SignedHeader,
 };
 
 use super::Voter;
