@@ -150,7 +150,10 @@ fn demand_needs_a_handover_and_the_payers_header_of_the_present_generation() {
     let mut forged = fixture.sign_header(&cut, PAYER, PAYEE, 1);
     forged.header.index += 1;
     let mut future = cut.create_skip_header(PAYER, 0, [0; 16]);
-    future.index = cut.get_tip(PAYER).create_seal_header(1, 0).index + 1;
+    future.index = (0..64)
+        .map(|bit| 1 << bit)
+        .find(|&index| kupari_types::get_generation(index) == 1)
+        .unwrap();
     for signed in [forged, fixture.network.sign_batch(future).signed().clone()] {
         fixture.assert_redundant(PAYEE, Transaction::DemandSeals(vec![signed]));
     }
