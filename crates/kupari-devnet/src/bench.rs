@@ -5,6 +5,7 @@
 
 mod baseline;
 mod completion;
+mod ids;
 mod monitor;
 mod reader;
 mod remote;
@@ -51,6 +52,8 @@ pub enum Load {
 pub struct BenchOptions {
     /// The payments.
     pub load: Load,
+    /// Whether the ids of a generated load are UUIDs instead of consecutive numbers.
+    pub uses_uuids: bool,
     /// The faults, sorted by time. Their effects outlast the run.
     pub faults: Vec<Fault>,
     /// Which API calls submit the payments.
@@ -70,6 +73,7 @@ impl BenchOptions {
     pub fn new(rate: u32, duration: Duration) -> Self {
         Self {
             load: Load::Generated(WorkloadOptions::new(rate, duration)),
+            uses_uuids: false,
             faults: Vec::new(),
             call_mode: CallMode::default(),
             drain_timeout: Duration::from_secs(30),
@@ -128,7 +132,7 @@ async fn run_session<T>(
     options: &BenchOptions,
     control_load: impl AsyncFnOnce(&Session, &Monitor) -> anyhow::Result<T>,
 ) -> anyhow::Result<(Report, History, T)> {
-    let (mut session, mut cursors) = baseline::create_session(devnet, &options.load).await?;
+    let (mut session, mut cursors) = baseline::create_session(devnet, options).await?;
     let workers = if options.workers.is_empty() {
         session.schedule_start();
         None

@@ -11,9 +11,11 @@ use kupari_types::MAX_ID_BYTES;
 use kupari_types::ledger::api::{AccountList, Status};
 use tokio::time::Instant;
 
+use super::BenchOptions;
 use super::Load;
+use super::ids::IdScheme;
 use super::router::{Router, create_routers};
-use super::session::{GENERATED_ID_PREFIX, Session};
+use super::session::Session;
 use crate::{Devnet, Workload, WorkloadKind, WorkloadOptions};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,7 +23,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Returns a session, and the members that are not external, each with its cursor if it answered.
 pub(super) async fn create_session(
     devnet: &Devnet,
-    load: &Load,
+    options: &BenchOptions,
 ) -> anyhow::Result<(Session, Vec<(u16, Option<String>)>)> {
     devnet.check_all_tokens()?;
     let accounts = devnet.ledger().get_accounts().await.context("the devnet must be up")?;
@@ -34,20 +36,17 @@ pub(super) async fn create_session(
     let (cursors, balances): (Vec<_>, Vec<_>) =
         join_all(positions).await.into_iter().map(Option::unzip).unzip();
     ensure!(cursors.iter().any(Option::is_some), "no member answers; see kupari devnet status");
-    let (workload, id_prefix) = match load {
-        Load::Generated(options) => {
-            let workload = generate_workload(devnet, options, &accounts, &balances)?;
-            (
-                Arc::new(workload),
-                format!("{GENERATED_ID_PREFIX}{:010x}-", rand::random::<u64>() >> 24),
-            )
+    let (workload, ids) = match &options.load {
+        Load::Generated(workload_options) => {
+            let workload = generate_workload(devnet, workload_options, &accounts, &balances)?;
+            (Arc::new(workload), IdScheme::generate(options.uses_uuids))
         }
         Load::Trace { workload, id_prefix } => {
             check_unused_ids(&routers, &balances, workload, id_prefix).await?;
-            (workload.clone(), id_prefix.clone())
+            (workload.clone(), IdScheme::Prefixed(id_prefix.clone()))
         }
     };
-    let session = Session::new(devnet, routers, workload, id_prefix);
+    let session = Session::new(devnet, routers, workload, ids);
     let mut history = session.lock_history();
     (history.initial_accounts, history.final_accounts) = (accounts.clone(), accounts);
     history.members.iter_mut().zip(balances).for_each(|(it, balance)| it.initial_balance = balance);

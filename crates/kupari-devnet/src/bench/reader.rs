@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kupari_client::api::{EventData, ReceivedPayment, WithTotal};
 
-use super::session::{GENERATED_ID_PREFIX, Session};
+use super::ids::is_generated_id;
+use super::session::Session;
 use crate::history::{Arrival, MissingRange, Origin, hash_reference};
 
 const PAGE_LIMIT: u32 = 5_000;
@@ -109,10 +110,10 @@ impl Reader<'_> {
         }
         let Some(id) = &payment.id else { return Origin::Anonymous };
         // An earlier run may have left payments unfinished at a member that was offline.
-        let is_earlier = id.starts_with(GENERATED_ID_PREFIX) || self.includes_earlier_events;
+        let is_earlier = || is_generated_id(id) || self.includes_earlier_events;
         match self.session.parse_id(id) {
             Some(index) => Origin::Workload(index),
-            None if is_earlier => Origin::Foreign,
+            None if is_earlier() => Origin::Foreign,
             None => Origin::Unknown,
         }
     }

@@ -8,12 +8,11 @@ use kupari_client::api::{NewPayment, Payment};
 use kupari_types::ledger::api::AccountList;
 use tokio::time::Instant;
 
+use super::ids::IdScheme;
 use super::router::Router;
 use crate::history::{History, MemberHistory, Observation, Status};
 use crate::{Devnet, Workload};
 
-/// Starts the id of every generated payment.
-pub(super) const GENERATED_ID_PREFIX: &str = "bench-";
 /// Lets the readers connect before the first payment.
 const START_DELAY: Duration = Duration::from_millis(300);
 const MAX_UNEXPECTED_RESPONSE_COUNT: usize = 1_000;
@@ -21,8 +20,7 @@ const MAX_UNEXPECTED_RESPONSE_COUNT: usize = 1_000;
 pub(super) struct Session {
     pub devnet: Devnet,
     pub workload: Arc<Workload>,
-    /// What precedes a payment's index in its id.
-    pub id_prefix: String,
+    pub ids: IdScheme,
     /// The time of offset 0.
     pub start: Instant,
     /// In member order.
@@ -41,7 +39,7 @@ impl Session {
         devnet: &Devnet,
         routers: Vec<Router>,
         workload: Arc<Workload>,
-        id_prefix: String,
+        ids: IdScheme,
     ) -> Self {
         let counts = workload.count_payments(devnet.member_count());
         let members = (0..).zip(counts).map(|(member, counts)| MemberHistory {
@@ -63,7 +61,7 @@ impl Session {
             acknowledged_count: AtomicU64::new(0),
             event_count: AtomicU64::new(0),
             workload,
-            id_prefix,
+            ids,
             routers,
         }
     }
@@ -114,17 +112,12 @@ impl Session {
     }
 
     pub fn format_id(&self, index: u32) -> String {
-        format!("{}{index}", self.id_prefix)
+        self.ids.format_id(index)
     }
 
     /// Returns the index of the payment with `id`, if it belongs to this run.
     pub fn parse_id(&self, id: &str) -> Option<u32> {
-        let digits = id.strip_prefix(&self.id_prefix)?;
-        let is_canonical = digits == "0" || !digits.starts_with(['0', '+']);
-        digits
-            .parse()
-            .ok()
-            .filter(|&index| is_canonical && (index as usize) < self.workload.payments().len())
+        self.ids.parse_id(id).filter(|&index| (index as usize) < self.workload.payments().len())
     }
 
     pub fn create_request(&self, index: u32) -> NewPayment {

@@ -15,8 +15,9 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::ids::GENERATED_ID_PREFIX;
 use super::monitor::Monitor;
-use super::session::{GENERATED_ID_PREFIX, Session};
+use super::session::Session;
 use super::{BenchOptions, Load, run_session};
 use crate::recovery_times::{
     Timeline, compute_recovery_times, wait_for_feed, wait_until_endorsing,

@@ -29,6 +29,9 @@ pub struct Args {
     /// The shape of the workload.
     #[arg(long, default_value = "uneven", ignore_case = true)]
     workload: WorkloadKind,
+    /// Use UUIDs as ids, instead of consecutive numbers.
+    #[arg(long, conflicts_with = "trace")]
+    uuids: bool,
     /// Replay a CSV file with the columns offset_ms,payer,payee,amount,reference.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "duration", "workload"])]
     trace: Option<PathBuf>,
@@ -105,6 +108,7 @@ async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
     let groups = args.groups.map(|path| read_groups(&path, devnet.member_count())).transpose()?;
     let options = BenchOptions {
         load,
+        uses_uuids: args.uuids,
         faults,
         call_mode: args.calls,
         drain_timeout: args.drain_timeout,

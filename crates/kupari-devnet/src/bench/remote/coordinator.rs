@@ -60,8 +60,8 @@ pub(in crate::bench) async fn start_workers(
     let shares = divide_members(&session.workload, cursors, options.workers.len());
     let origin = Instant::now();
     let preparations = options.workers.iter().zip(shares).map(|(address, cursors)| {
-        let (workload, id_prefix) = (session.workload.clone(), session.id_prefix.clone());
-        let assignment = Assignment { workload, id_prefix, call_mode: options.call_mode, cursors };
+        let (workload, ids) = (session.workload.clone(), session.ids.clone());
+        let assignment = Assignment { workload, ids, call_mode: options.call_mode, cursors };
         name_worker(address.clone(), Worker::prepare(session, address, assignment))
     });
     let mut workers = try_join_all(preparations).await?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bench::ids::IdScheme;
 use crate::history::{Arrival, MemberHistory, MissingRange, Observation};
 use crate::{CallMode, Workload};
 
@@ -30,7 +31,7 @@ pub(super) enum Request {
 pub(super) struct Assignment {
     /// The payments of all members.
     pub workload: Arc<Workload>,
-    pub id_prefix: String,
+    pub ids: IdScheme,
     pub call_mode: CallMode,
     /// The worker's members, each with the cursor after which to read its feed.
     pub cursors: Vec<(u16, Option<String>)>,

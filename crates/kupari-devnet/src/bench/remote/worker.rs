@@ -84,7 +84,7 @@ impl Server {
     }
 
     async fn create_session(&self, assignment: &Assignment) -> anyhow::Result<Session> {
-        let Assignment { workload, id_prefix, cursors, .. } = assignment;
+        let Assignment { workload, ids, cursors, .. } = assignment;
         let member_count = self.devnet.member_count();
         ensure!(
             workload.is_valid(member_count)
@@ -93,7 +93,7 @@ impl Server {
         );
         let routers = create_routers(&self.devnet);
         join_all(cursors.iter().map(|cursor| routers[usize::from(cursor.0)].select_leader())).await;
-        Ok(Session::new(&self.devnet, routers, workload.clone(), id_prefix.clone()))
+        Ok(Session::new(&self.devnet, routers, workload.clone(), ids.clone()))
     }
 }
 
