@@ -23,7 +23,7 @@ pub(crate) mod view_age;
 
 use std::collections::BTreeMap;
 
-use kupari_types::{AccountId, CertificateVerifier, MemberSet};
+use kupari_types::{AccountId, Batch, CertificateVerifier, MemberSet};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
@@ -52,6 +52,13 @@ pub(crate) struct Chain {
     pub refused_indexes: BTreeMap<AccountId, u64>,
     /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
     pub unfunded_indexes: BTreeMap<(AccountId, AccountId), u64>,
+}
+
+impl Step {
+    /// Returns whether the cut has reached the index of `batch`, whose payer is a member.
+    pub fn is_applied(&self, batch: &Batch) -> bool {
+        batch.header().index <= self.state().cut().get_index(batch.header().payer)
+    }
 }
 
 impl Chain {

@@ -34,13 +34,6 @@ const UNIONS: [&str; 5] = ["api", "lib", "message", "node_io", "state"];
 /// The modules of a domain whose names the unions expose.
 const DATA_MODULES: [&str; 4] = ["message", "record", "request", "state"];
 
-/// `Step` creates the working state with its id registry, and has one query of the cut.
-const EXCEPTIONS: [&str; 3] = [
-    "step/context uses payments",
-    "step/context uses .cut( of chain",
-    "step/context uses .outbox( of payments",
-];
-
 fn is_allowed(user: &str, used: &str) -> bool {
     let Some((_, dependencies)) = LAYERS.iter().find(|&&(module, _)| module == user) else {
         panic!("LAYERS lacks the module {user}");
@@ -182,8 +175,7 @@ fn layers_have_no_cycle() {
 #[test]
 fn modules_use_only_their_lower_layers() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
-    let mut violations = list_violations(&read_sources(&root, &root));
-    violations.retain(|violation| !EXCEPTIONS.contains(&violation.as_str()));
+    let violations = list_violations(&read_sources(&root, &root));
     assert!(violations.is_empty(), "LAYERS does not allow:\n{}", violations.join("\n"));
 }
 

@@ -74,15 +74,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// `first_index` is the index of the first entry of `term`. `uncommitted_entries` are what the
-    /// log before it has yet to add to the history.
+    /// `first_index` is the index of the first entry of `term`.
     pub fn new(
-        options: StepOptions,
+        options: StepOptions<'_>,
         signer: Arc<dyn Signer>,
         term: Term,
         first_index: u64,
-        uncommitted_entries: &[HistoryEntry],
     ) -> Self {
+        let uncommitted_entries = options.uncommitted_entries;
         let mut step = Step::new(options, Gate::new(signer, first_index));
         report_due_rollback(&mut step);
         migration::upgrade_state(&mut step, uncommitted_entries);

@@ -32,7 +32,6 @@ use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::Leader;
 use crate::message::{Bundle, NodeMessage, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage, TaskOutput};
-use crate::payments::id_registry::IdRegistry;
 use crate::state::{Committed, HistorySink, MemberState};
 use crate::step::StepOptions;
 use crate::step::ledger_clock::LedgerClock;
@@ -544,13 +543,12 @@ impl<H: HistoryStore> Node<H> {
             membership: self.membership.with_roster(&state.ledger().governance.roster),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
-            ids: IdRegistry::new(state.outbox(), &inherited_history),
+            uncommitted_entries: &inherited_history,
             state,
             rng: StdRng::from_rng(&mut self.rng),
             now: self.now,
         };
-        let leader =
-            Leader::new(options, self.signer.clone(), term, last_index, &inherited_history);
+        let leader = Leader::new(options, self.signer.clone(), term, last_index);
         let leader = self.leader.insert(leader);
         leader.set_session_tag(SessionTag::new(&self.options));
         leader.set_feed_stalls(self.feed_stalls.clone());

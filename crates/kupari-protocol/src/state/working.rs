@@ -5,7 +5,7 @@ use kupari_types::Digest;
 use super::{HistorySink, MemberState, Record};
 use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
-use crate::history::HistoryRecord;
+use crate::history::{HistoryEntry, HistoryRecord};
 use crate::payments::failure_backup::FailureKey;
 use crate::payments::id_registry::IdRegistry;
 use crate::payments::record::PaymentsRecord;
@@ -22,7 +22,12 @@ pub(crate) struct WorkingState {
 }
 
 impl WorkingState {
-    pub fn new(state: MemberState, ids: IdRegistry, member_secret: Digest) -> Self {
+    pub fn new(
+        state: MemberState,
+        uncommitted_entries: &[HistoryEntry],
+        member_secret: Digest,
+    ) -> Self {
+        let ids = IdRegistry::new(state.outbox(), uncommitted_entries);
         Self {
             state,
             ids,

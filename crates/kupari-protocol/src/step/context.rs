@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::crypto::Signature;
-use kupari_types::{AccountId, Batch, Header, Membership, Time};
+use kupari_types::{AccountId, Header, Membership, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -13,10 +13,9 @@ use super::interval_clock::IntervalClock;
 use super::invalid::InvalidData;
 use super::peers::Peers;
 use crate::api::{RequestError, Response};
-use crate::history::HistoryRecord;
+use crate::history::{HistoryEntry, HistoryRecord};
 use crate::message::PeerMessage;
 use crate::node_io::Origin;
-use crate::payments::id_registry::IdRegistry;
 use crate::safety::AncestorPermit;
 use crate::state::{MemberState, Record, WorkingState};
 use crate::{Effect, Tuning};
@@ -25,13 +24,14 @@ use crate::{Effect, Tuning};
 const MAX_BACKLOG: usize = 64;
 
 /// What a new leader starts from.
-pub(crate) struct StepOptions {
+pub(crate) struct StepOptions<'a> {
     pub membership: Arc<Membership>,
     pub member: AccountId,
     pub tuning: Tuning,
     /// The state after the whole log, including its uncommitted entries.
     pub state: MemberState,
-    pub ids: IdRegistry,
+    /// What those entries add to the history.
+    pub uncommitted_entries: &'a [HistoryEntry],
     pub rng: StdRng,
     pub now: Time,
 }
@@ -59,13 +59,14 @@ pub(crate) struct Step {
 }
 
 impl Step {
-    pub fn new(options: StepOptions, gate: Gate) -> Self {
-        let StepOptions { membership, member, tuning, state, ids, mut rng, now } = options;
+    pub fn new(options: StepOptions<'_>, gate: Gate) -> Self {
+        let StepOptions { membership, member, tuning, state, uncommitted_entries, mut rng, now } =
+            options;
         Self {
             clock: IntervalClock::new(&membership, member, rng.random(), now),
 
             peers: Peers::new(&membership, member),
-            working: WorkingState::new(state, ids, gate.derive_secret()),
+            working: WorkingState::new(state, uncommitted_entries, gate.derive_secret()),
             effects: Vec::new(),
             loopback: VecDeque::new(),
 
@@ -200,11 +201,6 @@ impl Step {
         self.peers.ban(peer, self.now.monotonic_ms + self.tuning.ban_ms);
     }
 
-    /// Returns whether the cut has reached the index of `batch`, whose payer is a member.
-    pub fn is_applied(&self, batch: &Batch) -> bool {
-        batch.header().index <= self.state().cut().get_index(batch.header().payer)
-    }
-
     /// Returns the signatures of the pending headers below `certified`, if that is a pending one too.
     pub fn sign_ancestors(&self, certified: &Header) -> Vec<Signature> {
         let pending = self.state().outbox().pending().iter().map(|batch| &batch.header);
@@ -232,8 +228,8 @@ impl Step {
         let (state, rng) =
             (MemberState::new(&membership, member), rand::SeedableRng::from_seed([0; 32]));
         let (tuning, now) = Default::default();
-        let ids = IdRegistry::new(state.outbox(), &[]);
-        let seed = StepOptions { membership, member, tuning, state, ids, rng, now };
+        let seed =
+            StepOptions { membership, member, tuning, state, uncommitted_entries: &[], rng, now };
         let mut step = Self::new(seed, Gate::new(network.keys[0].clone(), 1));
         step.clock.trust_system_clock();
         step

@@ -18,7 +18,6 @@ use crate::chain::rules::VALIDATED_COUNT;
 use crate::history::MemoryHistory;
 use crate::message::*;
 use crate::message::{AggregationMessage, CatchUpMessage, ChainMessage, FeedMessage};
-use crate::payments::id_registry::IdRegistry;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
 use crate::step::StepOptions;
@@ -53,10 +52,9 @@ impl Fixture {
         let Step { membership, member, tuning, now, rng, .. } =
             Step::from_test_network(&self.network);
         let state = MemberState::new(&membership, member);
-        let ids = IdRegistry::new(state.outbox(), &[]);
-        let options = StepOptions { membership, member, tuning, state, ids, rng, now };
-        let mut leader =
-            Leader::new(options, self.network.keys[0].clone(), Default::default(), 1, &[]);
+        let options =
+            StepOptions { membership, member, tuning, state, uncommitted_entries: &[], rng, now };
+        let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
         leader.chain = Chain::from_test_step(&leader.step);
         let mut peers = Vec::from_iter(self.network.membership.registry.accounts().skip(1));
         peers.iter().for_each(|&peer| leader.step.peers.set_connected(peer, true));
