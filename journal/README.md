@@ -5,6 +5,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 ## Decisions
 
+- [Tokens, approvals, holds and atomic requests](decisions/access-control.md)
 - [Account ids and the parts of a membership](decisions/account-ids.md)
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)

@@ -24,8 +24,8 @@ export class ApiError extends Error {
 const ERROR_TEXTS = {
   unauthenticated:
     "This token is not valid. Check that you copied all of it, or ask your administrator for a new one.",
-  insufficient_scope:
-    "Your token does not allow this. Ask your administrator for one that can pay.",
+  insufficient_scope: "Your token does not allow this. Ask your administrator for one that does.",
+  self_approval: "You submitted this payment, so somebody else must approve it.",
   overloaded: "The server is busy. Try again in a moment.",
   rate_limited: "The server is busy. Try again in a moment.",
   not_cancellable: "This payment is no longer waiting, so it cannot be cancelled.",
@@ -49,6 +49,10 @@ export class ApiClient {
   #clockOffsetMs = 0;
   /** Whether the token may submit, cancel and confirm payments. */
   canPay = false;
+  /** Whether it may approve and cancel payments. */
+  canApprove = false;
+  /** What payments record of the token. */
+  tokenName = "";
   /** Called when the node refuses the token. */
   onUnauthenticated = () => {};
 

@@ -32,6 +32,11 @@ const CAUSES = {
     meaning:
       "Your servers lost their latest records, so it may have been paid or cancelled already. It is paid only if you confirm it.",
   },
+  approval: { label: "to approve", meaning: "It is paid only if somebody else approves it." },
+  release: {
+    label: "reserved",
+    meaning: "Its funds are reserved. It is paid when you release it.",
+  },
   insufficient_funds: { meaning: "The funds were insufficient." },
   account_closed: { meaning: "The account is closed." },
   possible_duplicate: {
@@ -40,6 +45,9 @@ const CAUSES = {
     meaning: "Your servers lost their records, and may have paid it before. Ask the payee.",
   },
 };
+
+const MISSING_DETAILS_TEXT =
+  "The payer's servers have not sent the reference and the other details yet. The amount is final.";
 
 /** Marks the expired payment with which a dismissal uses up an id. */
 export const DISMISSAL_MEMO = "Dismissed in the console";
@@ -100,7 +108,10 @@ function listSubmittedFields(payment) {
   return [
     ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
     ["Payee", isolateText(payment.payee)],
-    ["Reference", isolateText(payment.reference)],
+    [
+      "Reference",
+      payment.reference === null ? MISSING_DETAILS_TEXT : isolateText(payment.reference),
+    ],
     ["Memo", isolateText(payment.memo)],
     ["Invoice", isolateText(payment.invoice)],
     ["Shipment", isolateText(payment.shipment)],
@@ -119,6 +130,12 @@ export function createPaymentSummary(payment) {
   return createFieldList([
     ...listSubmittedFields(payment),
     ["Due", isOverdue ? 'Now, because "Not before" has passed on this computer.' : null],
+    [
+      "Hold",
+      payment.hold
+        ? "It reserves the funds, and is paid only if it is released before it expires."
+        : null,
+    ],
     ["Without funds", isQueued ? "It waits for up to 24 hours." : refusalNote],
   ]);
 }
@@ -137,6 +154,16 @@ export function createPaymentDetails(payment) {
       : ["Accepted", formatTime(payment.accepted_at)],
     ["Payer", createIsolatedText(payment.payer)],
     ...listSubmittedFields(payment),
+    [
+      "Together with",
+      payment.atomic_count && payment.atomic_count > 1
+        ? `${payment.atomic_count - 1} more. Any action applies to all of them.`
+        : null,
+    ],
+    ["Submitted by", payment.created_by],
+    ["Approved by", payment.approved_by],
+    ["Released by", payment.released_by],
+    ["Cancelled by", payment.cancelled_by],
     ["Expires", payment.expires_at && formatTime(payment.expires_at)],
     ["Sequence number", payment.sequence?.toString()],
     ["Statement", payment.statement?.toString()],

@@ -2,6 +2,7 @@
 
 /** @import { Page, Status } from "./types.js" */
 import { ApiClient, describeError } from "./api.js";
+import { createApprovalsPage } from "./approvals.js";
 import { closeDialog, getElement, setText } from "./dom.js";
 import { startLiveView } from "./live.js";
 import { pollOverview } from "./overview.js";
@@ -66,11 +67,13 @@ function startConsole(client, status, memberNames) {
     );
   void pollOverview(client);
   document.body.classList.toggle("read-only", !client.canPay);
+  getElement("read-only-badge", HTMLElement).hidden = client.canApprove;
   const paymentForm = client.canPay ? new PaymentForm(client, status) : undefined;
   /** @type {Map<string, () => unknown>} */
   const loaders = new Map()
     .set("overview", startLiveView(client, member))
     .set("payments", createSearchPage(client))
+    .set("approvals", createApprovalsPage(client))
     .set("pay", () => paymentForm?.openPage())
     .set("statements", createStatementsPage(client));
   addEventListener("hashchange", () => showCurrentPage(loaders));
@@ -87,7 +90,7 @@ function showSignIn(errorText) {
 /** @param {string} token */
 async function signIn(token) {
   const client = new ApiClient(token);
-  /** @type {[Status, Page<{name: string}>, {scope: string}] | undefined} */
+  /** @type {[Status, Page<{name: string}>, {name: string, permissions: string[]}] | undefined} */
   const responses = await Promise.all([
     client.getJson("status"),
     client.getJson("members"),
@@ -95,8 +98,16 @@ async function signIn(token) {
   ]).catch((error) => void showSignIn(describeError(error)));
   // The form is gone if it was submitted twice and the other attempt has succeeded.
   if (responses && signInForm.isConnected) {
-    const [status, members, { scope }] = responses;
-    client.canPay = scope !== "read";
+    const [status, members, { name, permissions }] = responses;
+    /** @param {string} required */
+    const hasPermission = (required) => [required, "admin"].some((it) => permissions.includes(it));
+    if (!hasPermission("read")) {
+      showSignIn("This token cannot read. Ask your administrator for one that can.");
+      return;
+    }
+    client.canPay = hasPermission("pay");
+    client.canApprove = hasPermission("approve");
+    client.tokenName = name;
     sessionStorage.setItem(TOKEN_KEY, token);
     startConsole(
       client,

@@ -13,10 +13,29 @@ const STALE_DELAY_MS = 3000;
 /** Starts the `waiting_on` of a closed or slashed account. */
 const PERMANENT_CAUSE_PREFIX = "nothing: ";
 
+/** When the balance last had no amount that the list of payments lacked. */
+let reportedAtMs = performance.now();
+
+/**
+ * Explains a balance that is ahead of the list of payments, unless that is only for a moment.
+ * @param {bigint} amountMinor
+ */
+function renderUnreported(amountMinor) {
+  reportedAtMs = amountMinor > 0n ? reportedAtMs : performance.now();
+  getElement("unreported", HTMLElement).hidden = performance.now() - reportedAtMs < STALE_DELAY_MS;
+  setText(
+    "unreported",
+    `The balance includes ${formatAmount(amountMinor)} from payments that are not listed yet. They are final, and your servers are fetching their details.`,
+  );
+}
+
 /** @param {Balance} balance */
 function renderBalance(balance) {
   setText("available", formatAmount(balance.available_minor));
   setText("pending", formatAmount(balance.pending_out_minor));
+  setText("held", formatAmount(balance.held_minor));
+  getElement("held-figure", HTMLElement).hidden = balance.held_minor === "0";
+  renderUnreported(BigInt(balance.unreported_minor));
   setText("queued", formatAmount(balance.queued_minor));
   setText("settled", formatAmount(balance.settled_minor));
   setText("unsettled", formatAmount(balance.saved_unsettled_minor));
@@ -31,39 +50,49 @@ function renderBalance(balance) {
  * @param {string} label
  * @param {string} tone
  * @param {string[]} warnings
+ * @param {string[]} causes The server's own texts, which stay collapsed until they are asked for.
  */
-function renderReadiness(label, tone, warnings) {
+function renderReadiness(label, tone, warnings, causes = []) {
   setText("readiness", label);
   getElement("readiness", HTMLElement).className = `badge ${tone}`;
   const list = getElement("warnings", HTMLElement);
-  if (list.textContent !== warnings.join("")) {
-    list.replaceChildren(...warnings.map((warning) => createElement("li", "", warning)));
+  const key = JSON.stringify([warnings, causes]);
+  if (list.dataset.key !== key) {
+    list.dataset.key = key;
+    const items = warnings.map((warning) => createElement("li", "", warning));
+    if (causes.length > 0) {
+      const summary = createElement("summary", "", `For your administrator (${causes.length})`);
+      const lines = causes.map((cause) => createElement("p", "", cause));
+      const details = createElement("details", "", summary, ...lines);
+      details.open = list.querySelector("details")?.open ?? false;
+      items.push(createElement("li", "", details));
+    }
+    list.replaceChildren(...items);
   }
 }
 
 /** @param {Status} status */
 function describeOutage({ waiting_on, member_status, quorum_size }) {
   if (!member_status) {
-    return `Your firm's servers cannot take payments right now. If this lasts, tell your administrator that they are waiting on ${waiting_on}.`;
+    return "Your firm's servers cannot take payments right now. If this lasts, tell your administrator.";
   }
   if (waiting_on?.startsWith(PERMANENT_CAUSE_PREFIX)) {
     return `You cannot pay: ${waiting_on.slice(PERMANENT_CAUSE_PREFIX.length)}.`;
   }
   return member_status.connected_member_count < quorum_size
     ? "Too few members are online, so payments are delayed. They are paid by themselves when enough are back; do not enter them again."
-    : `Payments are delayed. If this lasts, tell your administrator that the server is waiting on ${waiting_on}.`;
+    : "Payments are delayed. If this lasts, tell your administrator.";
 }
 
 /** @param {Status} status */
-function listWarnings(status) {
-  const { waiting_on, warnings, node } = status;
+function listCauses({ waiting_on, warnings, node }) {
   const deadlineHeight = node?.challenge_deadline_height;
   return [
-    ...(waiting_on ? [describeOutage(status)] : []),
-    ...warnings.map((warning) => `For your administrator: ${warning}.`),
+    ...(waiting_on ? [`The server is waiting on ${waiting_on}.`] : []),
+    ...warnings.map((warning) => `Warning: ${warning}.`),
     ...(node?.siblings ?? [])
       .filter(({ connected }) => !connected)
-      .map(({ replica }) => `For your administrator: there is no connection to server ${replica}.`),
+      .map(({ replica }) => `There is no connection to server ${replica}.`),
     ...(deadlineHeight
       ? [
           `The ledger needs this member's answer by block ${deadlineHeight}. It is at block ${node.ledger_height}.`,
@@ -159,7 +188,7 @@ async function refreshOverview(client) {
       client.getJson("status"),
       client.getJson("balance").catch(() => null),
     ]);
-    const warnings = listWarnings(status);
+    const warnings = status.waiting_on ? [describeOutage(status)] : [];
     balances.classList.toggle("stale", balance === null);
     if (balance) {
       renderBalance(balance);
@@ -170,6 +199,7 @@ async function refreshOverview(client) {
       status.ready ? "Ready to pay" : "Not ready",
       status.ready ? "good" : "bad",
       warnings,
+      listCauses(status),
     );
     renderQuorum(status);
     renderNodes(status);

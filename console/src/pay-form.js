@@ -65,6 +65,7 @@ export function readPayment(currency) {
     on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
     priority: getElement("pay-priority", HTMLSelectElement).value,
     process_after: localTime ? new Date(localTime).toISOString() : null,
+    ...(getElement("pay-hold", HTMLSelectElement).value && { hold: true }),
   };
   const id = payment.id || derivePaymentId(payment) || createRandomId();
   return { payment: { ...payment, id }, typedId: payment.id };
@@ -92,4 +93,5 @@ export function fillForm({ payment, typedId }) {
   }
   getElement("pay-policy", HTMLSelectElement).value = payment.on_insufficient_funds;
   getElement("pay-priority", HTMLSelectElement).value = payment.priority;
+  getElement("pay-hold", HTMLSelectElement).value = payment.hold ? "hold" : "";
 }

@@ -20,6 +20,13 @@ import { formatTime } from "./time.js";
 
 /** The number of newest payments with one text among which a replacement is searched for. */
 const REPLACEMENT_SEARCH_LIMIT = 100;
+/** By the last segment of the action's path. */
+const ACTIVITIES = {
+  approve: "Approving",
+  cancel: "Cancelling",
+  confirm: "Confirming",
+  release: "Releasing",
+};
 
 /**
  * @param {{direction: Direction, amount_minor: string}} entry
@@ -39,8 +46,11 @@ export function createCounterparty(direction, name) {
   return createElement("span", "", preposition, createIsolatedText(name));
 }
 
-/** @param {{invoice?: string, reference: string | null}} entry */
-export function createPurpose({ invoice, reference }) {
+/** @param {{invoice?: string, reference: string | null, type?: string}} entry */
+export function createPurpose({ invoice, reference, type = "payment" }) {
+  if (reference === null && type === "payment") {
+    return createElement("span", "note", "Details have not arrived yet");
+  }
   const texts = [invoice, invoice && reference && " · ", reference];
   return createElement("span", "", ...texts.map((text) => createIsolatedText(text ?? "")));
 }
@@ -145,7 +155,7 @@ async function findReplacement(client, { id, payee, amount_minor, invoice, refer
  * @template T
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
- * @param {"Cancelling" | "Checking" | "Confirming"} activity
+ * @param {string} activity
  * @param {Promise<T>} request
  * @param {(result: T) => unknown} onResult
  */
@@ -174,9 +184,9 @@ async function awaitInDialog(client, payment, activity, request, onResult) {
  */
 async function showPaymentDialog(client, payment, errorText = "") {
   const { payer, sequence } = payment;
-  /** @param {"cancel" | "confirm"} action */
+  /** @param {keyof typeof ACTIVITIES} action */
   const changePayment = (action) => {
-    const activity = action === "cancel" ? "Cancelling" : "Confirming";
+    const activity = ACTIVITIES[action];
     /** @type {Promise<{result: Payment}>} */
     const request = client.postJson(`${getPaymentPath(payment)}/${action}`);
     void awaitInDialog(client, payment, activity, request, ({ result }) =>
@@ -190,8 +200,19 @@ async function showPaymentDialog(client, payment, errorText = "") {
       createDownloadButton(client, path, `receipt-${payer}-${sequence}`, RECEIPT_FORMAT, "primary"),
     );
   }
-  if (client.canPay && payment.status === "queued") {
+  if ((client.canPay || client.canApprove) && payment.status === "queued") {
     buttons.push(createButton("Cancel payment", "", () => changePayment("cancel")));
+  }
+  const amount = formatPaymentAmount(payment);
+  if (
+    client.canApprove &&
+    payment.waiting_on === "approval" &&
+    payment.created_by !== client.tokenName
+  ) {
+    buttons.push(createButton(`Approve ${amount}`, "primary", () => changePayment("approve")));
+  }
+  if (client.canPay && payment.waiting_on === "release") {
+    buttons.push(createButton(`Release ${amount}`, "primary", () => changePayment("release")));
   }
   if (client.canPay && payment.waiting_on === "confirmation") {
     const reviewPayment = () =>

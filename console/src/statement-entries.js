@@ -2,11 +2,18 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Column } from "./dom.js" */
-/** @import { StatementEntry } from "./types.js" */
+/** @import { StatementEntry, StatementSummary } from "./types.js" */
 import { formatAmount } from "./amount.js";
 import { describeError } from "./api.js";
-import { createElement, createTable, showDialog } from "./dom.js";
+import {
+  createElement,
+  createFieldList,
+  createIsolatedText,
+  createTable,
+  showDialog,
+} from "./dom.js";
 import { createCounterparty, createPurpose, createSignedAmount } from "./payments.js";
+import { formatUtcTime } from "./time.js";
 
 const MAX_ENTRY_COUNT = 500;
 
@@ -16,11 +23,26 @@ const TYPE_LABELS = { release: "payout", reward_lock: "locked", undetailed: "no 
 /** @type {Column<StatementEntry>[]} */
 const COLUMNS = [
   {
+    title: "Paid (UTC)",
+    className: "time",
+    createCell: ({ saved_at }) => (saved_at ? formatUtcTime(saved_at) : ""),
+  },
+  {
     title: "Counterparty",
     className: "counterparty",
     createCell: (entry) => createCounterparty(entry.direction, entry.counterparty),
   },
-  { title: "Invoice and reference", className: "purpose", createCell: createPurpose },
+  {
+    title: "Invoice, reference and id",
+    className: "purpose",
+    createCell: (entry) =>
+      createElement(
+        "div",
+        "",
+        createPurpose(entry),
+        createElement("div", "note", createIsolatedText(entry.id ?? "")),
+      ),
+  },
   {
     title: "Type",
     className: "status",
@@ -66,11 +88,16 @@ async function readEntries(client, path) {
  * @param {ApiClient} client
  * @param {string} path
  * @param {string} title
+ * @param {StatementSummary} summary
  */
-export async function showEntries(client, path, title) {
+export async function showEntries(client, path, title, summary) {
+  const balances = createFieldList([
+    ["Opening balance", formatAmount(summary.opening_minor)],
+    ["Closing balance", formatAmount(summary.closing_minor)],
+  ]);
   const frame = createElement("div", "table-frame entries", "Loading…");
   const note = createElement("p", "note");
-  showDialog(title, [note, frame], []);
+  showDialog(title, [balances, note, frame], []);
   try {
     const { entries, isComplete } = await readEntries(client, path);
     frame.replaceChildren(

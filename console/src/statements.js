@@ -56,14 +56,15 @@ const FIGURE_COLUMNS = [
  * @param {ApiClient} client
  * @param {string} collection
  * @param {string | number} key A date or a statement's number.
+ * @param {StatementSummary} summary
  * @param {string} [suffix] Ends the names of the files.
  */
-function createActions(client, collection, key, suffix = "") {
+function createActions(client, collection, key, summary, suffix = "") {
   const path = `${collection}/${key}`;
   return createElement(
     "span",
-    "",
-    createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`)),
+    "actions",
+    createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`, summary)),
     ...STATEMENT_FORMATS.map((format) =>
       createDownloadButton(client, path, `statement-${key}${suffix}`, format, "link"),
     ),
@@ -94,8 +95,14 @@ function createDayTable(client, days) {
       {
         title: "",
         className: "action",
-        createCell: ({ date, complete }) =>
-          createActions(client, "daily-statements", date, complete ? "" : "-incomplete"),
+        createCell: (day) =>
+          createActions(
+            client,
+            "daily-statements",
+            day.date,
+            day,
+            day.complete ? "" : "-incomplete",
+          ),
       },
     ],
     days,
@@ -130,11 +137,30 @@ function createStatementTable(client, statements, hasLastDay) {
       {
         title: "",
         className: "action",
-        createCell: ({ number }) => createActions(client, "statements", number),
+        createCell: (statement) => createActions(client, "statements", statement.number, statement),
       },
     ],
     statements,
   );
+}
+
+/**
+ * Shows the download buttons while the form has a valid period.
+ * @param {ApiClient} client
+ */
+function renderPeriodDownloads(client) {
+  const from = getElement("period-from", HTMLInputElement).value;
+  const to = getElement("period-to", HTMLInputElement).value;
+  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
+  const isValid = getElement("period-form", HTMLFormElement).checkValidity() && from <= to;
+  // The file itself says whether the ledger has passed the period's end.
+  const hasEnded = new Date(`${to}T23:59:59`).getTime() < client.getTimeMs();
+  const name = `statement-${from}-to-${to}${hasEnded ? "" : "-incomplete"}`;
+  const buttons = STATEMENT_FORMATS.map((format) => {
+    const query = { ...format.query, from, to, time_zone: timeZone };
+    return createDownloadButton(client, "period-statement", name, { ...format, query }, "");
+  });
+  getElement("period-downloads", HTMLElement).replaceChildren(...(isValid ? buttons : []));
 }
 
 /**
@@ -158,6 +184,9 @@ export function createStatementsPage(client) {
     dayContainer,
     createDayTable.bind(null, client),
     DAYS_PER_PAGE,
+  );
+  getElement("period-form", HTMLFormElement).addEventListener("input", () =>
+    renderPeriodDownloads(client),
   );
   let hadBadInput = false;
   const loadLists = async () => {

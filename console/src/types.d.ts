@@ -25,6 +25,7 @@ export interface NewPayment {
   on_insufficient_funds: string;
   priority: string;
   process_after: string | null;
+  hold?: boolean;
 }
 
 /** The contents of the form. If `typedId` is empty, `payment` has an automatic id. */
@@ -55,6 +56,12 @@ interface PaymentFields {
   shortfall_minor?: string;
   expires_at?: string;
   statement?: number;
+  hold?: boolean;
+  atomic_count?: number;
+  created_by?: string;
+  approved_by?: string;
+  released_by?: string;
+  cancelled_by?: string;
 }
 
 export interface Payment extends PaymentFields {
@@ -116,6 +123,8 @@ export interface Page<T> {
 }
 
 export interface Balance {
+  held_minor: string;
+  unreported_minor: string;
   currency: string;
   available_minor: string;
   pending_out_minor: string;
@@ -168,6 +177,8 @@ export interface StatementSummary {
 }
 
 export interface StatementEntry {
+  id: string | null;
+  saved_at: string | null;
   type: string;
   direction: Direction;
   counterparty: string;

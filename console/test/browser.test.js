@@ -75,9 +75,9 @@ testSignedIn("a scheduled payment is found by its invoice and cancelled", async 
     await page.locator("#dialog").getByText(text).waitFor();
   }
   await page.getByRole("button", { name: "Cancel payment" }).click();
-  await page.locator("#dialog").getByText("cancelled").waitFor();
+  await page.locator("#dialog").getByText("cancelled", { exact: true }).waitFor();
   await page.keyboard.press("Escape");
-  await results.getByText("cancelled").waitFor();
+  await results.getByText("cancelled", { exact: true }).waitFor();
 });
 
 testSignedIn("a retry after a lost response and a reload pays once", async (page) => {
@@ -117,7 +117,7 @@ testSignedIn("a queued payment is found and cancelled", async (page) => {
   await results.getByText("1 result").waitFor();
   await results.getByRole("button", { name: "Details" }).click();
   await page.getByRole("button", { name: "Cancel payment" }).click();
-  await page.getByRole("dialog").getByText("cancelled").waitFor();
+  await page.getByRole("dialog").getByText("cancelled", { exact: true }).waitFor();
 });
 
 testSignedIn("the overview follows thousands of events a second", async (page) => {

@@ -178,6 +178,8 @@ testSignedIn("a node that does not respond is not shown as connected or leading"
 
 testSignedIn("a closed account is not reported as delayed", async (page) => {
   await devnet.runCommand("close --member 0 --yes");
-  const warning = page.locator("#warnings li").filter({ hasText: "makes no further payment" });
+  const warning = page
+    .locator("#warnings li")
+    .filter({ hasText: /^You cannot pay.*makes no further payment/ });
   assert.match(await warning.innerText(), /^You cannot pay: the account is closing or closed/);
 });

@@ -260,7 +260,7 @@ for (const action of /** @type {const} */ (["continue", "abort"])) {
       await (await held)[action]();
       await (action === "abort"
         ? page.getByText("The server did not respond")
-        : firstRow.getByText("cancelled")
+        : firstRow.getByText("cancelled", { exact: true })
       ).waitFor();
       assert.match(await page.getByRole("dialog").innerText(), /-second/);
     },

@@ -116,6 +116,7 @@ testSignedIn(
     await results.getByText("have not confirmed the latest cancellations").waitFor();
     await results.getByText("88.88").waitFor();
     await devnet.runCommand("devnet kill --node 0.1");
+    await page.locator("#warnings").getByText("For your administrator").click();
     await page.getByText("no connection to server 1").waitFor();
   },
 );

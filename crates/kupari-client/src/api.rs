@@ -3,6 +3,7 @@
 mod access;
 mod account;
 mod check;
+mod deposit;
 mod event;
 mod payment;
 mod problem;
@@ -17,6 +18,7 @@ pub use access::{
 };
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
 pub use check::{DuplicateCriterion, DuplicateQuery, PaymentCheck, PaymentCheckList};
+pub use deposit::{Deposit, NewDeposit};
 pub use event::{
     AccountChange, BalanceCrossing, DiscardedStatements, Event, EventData, EventPage,
     FeedCorrection, LATEST_CURSOR, MissingRange, ReceivedPayment, Restart, Rollback, WithTotal,
@@ -35,8 +37,9 @@ pub use receipt::{ReceiptDocument, ReceiptDocumentError};
 pub use remittance::RemittanceDetails;
 pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch};
 pub use statement::{
-    DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, Statement,
-    StatementEntry, StatementFormat, StatementPage, StatementQuery, StatementSummary,
+    DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, PeriodQuery,
+    PeriodStatement, Statement, StatementEntry, StatementFormat, StatementPage, StatementQuery,
+    StatementSummary,
 };
 pub use status::{
     CheckName, Health, LinkQuality, MemberStatus, NodeStatus, ReadinessCheck, SiblingStatus,

@@ -310,8 +310,17 @@ impl LedgerClient {
     ) -> Result<u64, LedgerError> {
         // The answer also proves that this ledger belongs to the genesis file.
         self.get_height(0).await?;
-        let TransactionStatus { id, mut outcome } =
-            self.submit_transaction(sender, transaction).await?;
+        let status = self.submit_transaction(sender, transaction).await?;
+        self.wait_for_execution(sender, transaction, status).await
+    }
+
+    /// Returns the height of a block that shows the effect of the submitted `transaction`.
+    pub async fn wait_for_execution(
+        &self,
+        sender: Sender<'_>,
+        transaction: &Transaction,
+        TransactionStatus { id, mut outcome }: TransactionStatus,
+    ) -> Result<u64, LedgerError> {
         loop {
             outcome = match outcome {
                 // An outsider may not read, but a repeated proof gets the outcome too.

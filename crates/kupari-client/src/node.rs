@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::download::StatementDownload;
 use crate::api::{
-    Balance, BulkRequest, BulkResponse, BulkResult, ErrorCode, Member, MemberList, NewBalanceAlert,
-    NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status, Submission,
-    encode_path_segment,
+    Balance, BulkRequest, BulkResponse, BulkResult, Deposit, ErrorCode, Member, MemberList,
+    NewBalanceAlert, NewDeposit, NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument,
+    Status, Submission, encode_path_segment,
 };
 use crate::{TrustRoots, create_http_client};
 
@@ -233,6 +233,18 @@ impl NodeClient {
             Some(alert) => self.create_request(Method::PUT, &path).json(&alert),
             None => self.create_request(Method::DELETE, &path),
         })
+        .await
+    }
+
+    /// Moves funds from the member's wallet to its balance, and waits up to `wait` for the ledger's block.
+    pub async fn submit_deposit(
+        &self,
+        deposit: &NewDeposit,
+        wait: Duration,
+    ) -> Result<Deposit, NodeError> {
+        fetch_json(
+            self.create_waiting_request(Method::POST, &["v1", "deposits"], wait).json(deposit),
+        )
         .await
     }
 

@@ -16,6 +16,7 @@ mod compression;
 mod config;
 mod console;
 mod daily_statements;
+mod deposits;
 mod error;
 mod events;
 mod extract;
@@ -26,6 +27,7 @@ mod json;
 mod metrics;
 mod openapi;
 mod payments;
+mod period_statement;
 mod quota;
 mod readiness;
 mod receipts;
@@ -63,6 +65,7 @@ use tokio_util::sync::CancellationToken;
 use self::authorization::TokenSet;
 use self::budget::{MemoryBudget, READ_BUDGET_BYTES, WRITE_BUDGET_BYTES};
 pub use self::config::{ApiConfig, TlsConfig};
+pub use self::deposits::LedgerAccess;
 use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
@@ -83,6 +86,8 @@ const CALL_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Environment {
     /// The directories whose free space `/metrics` reports.
     pub volumes: Vec<Volume>,
+    /// Without it, a deposit gets `not_ready`.
+    pub ledger: Option<LedgerAccess>,
     /// Cancelled to drain the connections.
     pub shutdown: CancellationToken,
 }
@@ -114,6 +119,7 @@ struct Api {
     shared_status: Mutex<Option<(Instant, Status)>>,
     metrics: RequestMetrics,
     volumes: Vec<Volume>,
+    ledger: Option<LedgerAccess>,
     shutdown: CancellationToken,
 }
 
@@ -200,6 +206,7 @@ pub async fn serve_listener(
         shared_status: Mutex::default(),
         metrics: RequestMetrics::new(),
         volumes: environment.volumes,
+        ledger: environment.ledger,
         shutdown: environment.shutdown,
     });
     let serve_router = |listener, tls_acceptor, max_connections, router: Router<Arc<Api>>| {
@@ -261,6 +268,8 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/statements/{number}", get(statements::get_statement))
         .route("/v1/daily-statements", get(daily_statements::list_daily_statements))
         .route("/v1/daily-statements/{date}", get(daily_statements::get_daily_statement))
+        .route("/v1/period-statement", get(period_statement::get_period_statement))
+        .route("/v1/deposits", post(deposits::submit_deposit))
         .route("/v1/balance", get(account::get_balance))
         .route(
             "/v1/balance/alert",

@@ -38,9 +38,9 @@ use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::invoice_list::{
     INVOICE_LABELS, INVOICE_LIST_KEY, encode_invoice_list, list_invoices,
 };
-pub use self::row::Row;
+pub use self::row::{Row, convert_waiting_on};
 pub use self::search::{Filter, Progress, Search, SearchCursor};
-pub use self::statement::{Period, summarize_statement};
+pub use self::statement::{Period, RollUp, summarize_statement};
 pub use self::topics::{Topic, TopicEntry};
 use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 

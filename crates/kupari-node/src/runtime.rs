@@ -87,7 +87,11 @@ async fn serve_until_signal(
         LedgerClient::new(&config.ledger_url, membership.clone())?.with_keys(setup.keys.clone());
     let (handle, backend) = NodeHandle::new(membership.clone(), *member, config.replica);
     let shutdown = CancellationToken::new();
-    let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };
+    let environment = Environment {
+        volumes: list_volumes(config),
+        ledger: Some(http::LedgerAccess { setup: setup.clone(), client: ledger.clone() }),
+        shutdown: shutdown.clone(),
+    };
     let api = http::serve(
         ApiConfig { max_connections, ..config.api.clone() },
         handle.clone(),

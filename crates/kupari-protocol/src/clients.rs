@@ -279,9 +279,9 @@ impl Clients {
             }
         };
         let work = match request {
-            Request::Queue(QueueRequest::Submit { payments, .. }) => {
+            Request::Queue(QueueRequest::Submit { mut payments, .. }) => {
                 let funds = &mut self.reserved_funds;
-                match check_group(step, committed, &actor, funds.clone(), &payments)? {
+                match check_group(step, committed, &actor, funds.clone(), &mut payments)? {
                     Ok(()) => {
                         Work::Submit(Submit::accept(step, committed, funds, &actor, payments)?)
                     }

@@ -2,6 +2,7 @@
 
 mod books;
 mod consumer;
+mod controls;
 mod feed;
 mod payments;
 
@@ -16,6 +17,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use self::consumer::Consumer;
 pub(crate) use self::consumer::TotalKey;
+use self::controls::Tokens;
 use self::feed::Feed;
 pub(crate) use self::payments::TrackedPayment;
 use crate::config::MAX_CLOCK_SKEW_MS;
@@ -35,6 +37,7 @@ const HEALED_INTERVAL_MS: u64 = 400;
 pub(crate) struct Client {
     member: AccountId,
     pub payments: Vec<TrackedPayment>,
+    tokens: Tokens,
     pub feed: Feed,
     pub consumer: Consumer,
     pub latest_balance: Option<Balance>,
@@ -62,6 +65,12 @@ enum CallKind {
     /// Reuses an accepted id with another reference.
     ConflictingSubmit,
     Confirm,
+    /// Revokes the token with this number.
+    Revoke(u64),
+    /// Uses a token whose revocation was answered before.
+    RevokedToken,
+    /// Creates a token, or approves or releases a payment. Later answers show the effect.
+    Control,
     Events {
         generation: u32,
         start_index: usize,
@@ -84,6 +93,7 @@ impl Client {
         Self {
             member,
             payments: Vec::new(),
+            tokens: Tokens::default(),
             feed: Feed::default(),
             consumer: Consumer::default(),
             latest_balance: None,
@@ -120,6 +130,7 @@ impl Simulation {
             return;
         }
         if is_generating {
+            self.manage_tokens(group);
             self.submit_random_payments(group);
             self.send_random_query(group);
         } else {
@@ -184,6 +195,7 @@ impl Simulation {
             client.payments[index].is_created_expired = is_expired;
             indexes.push(index);
         }
+        self.add_controls(group, &indexes);
         self.submit_payments(group, &indexes);
         for _ in 0..self.config.max_follow_up_count {
             if let Some(&index) = indexes.choose(&mut self.rng) {
@@ -203,8 +215,11 @@ impl Simulation {
     }
 
     fn cancel_payment(&mut self, group: GroupId, index: usize) {
-        let payment = &mut self.groups[group].client.payments[index];
-        payment.is_cancel_requested = true;
+        let client = &mut self.groups[group].client;
+        for index in client.list_atomic_indexes(index) {
+            client.payments[index].is_cancel_requested = true;
+        }
+        let payment = &client.payments[index];
         let request = Request::Queue(QueueRequest::Cancel {
             id: payment.request.remittance.id.clone(),
             may_cancel_withdrawal: true,
@@ -257,21 +272,20 @@ impl Simulation {
 
     /// Submits the payments at `indexes`, sometimes to all nodes at once.
     pub fn submit_payments(&mut self, group: GroupId, indexes: &[usize]) {
-        if indexes.is_empty() {
-            return;
+        for indexes in self.groups[group].client.split_requests(indexes) {
+            self.send_submission(group, &indexes);
         }
+    }
+
+    fn send_submission(&mut self, group: GroupId, indexes: &[usize]) {
         let client = &self.groups[group].client;
         let payments =
             indexes.iter().map(|&index| client.payments[index].request.clone()).collect();
         let wait_ms = *[0, 0, 1_000].choose(&mut self.rng).unwrap();
         let kind = self.describe_payments(group, indexes);
         let node_count = if self.rng.random_bool(0.2) { 3 } else { 1 };
-        self.send_request(
-            group,
-            node_count,
-            Request::Queue(QueueRequest::Submit { payments, wait_ms }),
-            kind,
-        );
+        let request = self.add_credential(group, QueueRequest::Submit { payments, wait_ms });
+        self.send_request(group, node_count, request, kind);
     }
 
     fn send_random_query(&mut self, group: GroupId) {
@@ -379,6 +393,7 @@ impl Simulation {
         let is_intact = self.checker.is_intact(member);
         match (call.kind.clone(), result) {
             (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => Ok(()),
+            (kind, result) if self.check_control_answer(group, &kind, &result)? => Ok(()),
             (CallKind::Payments(known), result) => {
                 self.check_payment_answer(group, &known, &call, result)
             }

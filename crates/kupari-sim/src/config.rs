@@ -34,6 +34,8 @@ pub struct Config {
     pub(crate) fault_kinds: Vec<FaultKind>,
     pub(crate) mean_fault_interval_ms: u64,
     pub(crate) mean_client_interval_ms: u64,
+    /// Whether clients use tokens with limits, approvals, holds and atomic requests.
+    pub(crate) has_controls: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -118,6 +120,7 @@ impl Config {
             fault_kinds: Vec::new(),
             mean_fault_interval_ms: 1_000,
             mean_client_interval_ms: 300,
+            has_controls: false,
         }
     }
 
@@ -155,6 +158,11 @@ impl Config {
             config.shape = Some(NetworkShape::from_rng(rng, member_count, load_kbit_s));
         }
         config
+    }
+
+    /// Makes the clients use tokens with limits, approvals, holds and atomic requests.
+    pub fn with_controls(self) -> Self {
+        Self { has_controls: true, ..self }
     }
 
     fn choose_members(&mut self, rng: &mut SimulationRng) {

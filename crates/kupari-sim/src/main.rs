@@ -19,11 +19,20 @@ struct Arguments {
     /// The committee size. By default each seed chooses 4, 5, 7 or 10.
     #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(2..=1024))]
     members: Option<u16>,
+    #[command(flatten)]
+    variant: Variant,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Variant {
     /// Instead of faults, each seed draws an uneven network under load, and an overload or outage.
     #[arg(long, global = true)]
     congestion: bool,
-    #[command(subcommand)]
-    command: Command,
+    /// The clients use tokens with limits, approvals, holds and atomic requests.
+    #[arg(long, global = true, conflicts_with = "congestion")]
+    controls: bool,
 }
 
 #[derive(Subcommand)]
@@ -68,13 +77,12 @@ struct Summary {
     report: Report,
 }
 
-fn run_seed(
-    seed: u64,
-    member_count: Option<usize>,
-    has_congestion: bool,
-) -> Result<Report, String> {
-    let run = || match has_congestion {
+fn run_seed(seed: u64, member_count: Option<usize>, variant: Variant) -> Result<Report, String> {
+    let run = || match variant.congestion {
         true => check_recovery(seed, member_count),
+        false if variant.controls => {
+            run_simulation(Config::from_seed(seed, member_count).with_controls())
+        }
         false => run_simulation(Config::from_seed(seed, member_count)),
     };
     match catch_unwind(run) {
@@ -83,11 +91,7 @@ fn run_seed(
     }
 }
 
-fn run_seeds(
-    arguments: &RunArguments,
-    member_count: Option<usize>,
-    has_congestion: bool,
-) -> Summary {
+fn run_seeds(arguments: &RunArguments, member_count: Option<usize>, variant: Variant) -> Summary {
     let (start, started_count) = (Instant::now(), AtomicU64::new(0));
     let summary = Mutex::new(Summary::default());
     let run_worker = || {
@@ -97,7 +101,7 @@ fn run_seeds(
                 return;
             }
             let seed = arguments.first_seed.wrapping_add(offset);
-            let result = run_seed(seed, member_count, has_congestion);
+            let result = run_seed(seed, member_count, variant);
             let mut summary = summary.lock().expect("run_seed catches panics");
             match result {
                 Ok(report) => {
@@ -122,11 +126,11 @@ fn run_seeds(
 }
 
 fn main() -> ExitCode {
-    let Arguments { members, congestion, command } = Arguments::parse();
+    let Arguments { members, variant, command } = Arguments::parse();
     let member_count = members.map(usize::from);
     let is_success = match command {
         Command::Run(arguments) => {
-            let summary = run_seeds(&arguments, member_count, congestion);
+            let summary = run_seeds(&arguments, member_count, variant);
             summary.report.counts.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
             println!("{} seeds passed, {} failed", summary.passed_count, summary.failed_count);
             summary.failed_count == 0
@@ -134,10 +138,10 @@ fn main() -> ExitCode {
         Command::Replay { seed, level } => {
             let logger = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
             logger.log_internal_errors(false).without_time().with_target(false).init();
-            if !congestion {
+            if !variant.congestion {
                 println!("{:?}", Config::from_seed(seed, member_count));
             }
-            let result = run_seed(seed, member_count, congestion);
+            let result = run_seed(seed, member_count, variant);
             println!("{result:?}");
             result.is_ok()
         }

@@ -36,6 +36,24 @@ fn promises_hold_with_10_members() {
 }
 
 #[test]
+fn limits_approvals_holds_and_atomic_requests_hold_under_faults() {
+    let mut total = Report::default();
+    for seed in 500..524 {
+        let result = run_simulation(Config::from_seed(seed, Some(4)).with_controls());
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    for name in [
+        "atomic payment saved",
+        "atomic payment failed",
+        "approved payment saved",
+        "released payment saved",
+        "revoked token refused",
+    ] {
+        assert!(total.counts[name] > 0, "{name}");
+    }
+}
+
+#[test]
 fn seed_replays_exactly() {
     let reports = [400, 401, 402].map(|seed| {
         let report = run_seed(seed, None);

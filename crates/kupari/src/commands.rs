@@ -35,6 +35,7 @@ mod statement;
 mod status;
 mod token;
 mod tokens;
+mod top_up;
 mod verify;
 mod withdraw;
 
@@ -87,6 +88,8 @@ pub enum Command {
     Challenge(challenge::Args),
     /// Move funds from the member's wallet on the ledger to its deposit.
     Deposit(deposit::Args),
+    /// Deposit through a node, with a token instead of the member's key.
+    TopUp(top_up::Args),
     /// Close the member's account, which takes its funds out with nobody's help.
     Close(close::Args),
     /// Leave the network, vote on its members, or manage the owner key.
@@ -147,6 +150,7 @@ impl Command {
             Self::Settle(args) => settle::run(args),
             Self::Challenge(args) => challenge::run(args),
             Self::Deposit(args) => deposit::run(args),
+            Self::TopUp(args) => top_up::run(args),
             Self::Close(args) => close::run(args),
             Self::Member(args) => member::run(args),
             Self::Receipt(args) => receipt::run(args),

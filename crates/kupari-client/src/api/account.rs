@@ -42,6 +42,10 @@ pub struct Balance {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub settled_minor: u128,
+    /// The funds in the member's wallet on the ledger, which a deposit can move to the balance.
+    #[serde(default, with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub wallet_minor: u128,
     /// The bond, which cannot be spent.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]

@@ -334,6 +334,7 @@ serde_plain::derive_display_from_serialize!(PaymentStatus);
 serde_plain::derive_display_from_serialize!(WaitingOn);
 serde_plain::derive_display_from_serialize!(RefusalReason);
 serde_plain::derive_fromstr_from_deserialize!(Priority);
+serde_plain::derive_fromstr_from_deserialize!(WaitingOn);
 
 /// An accepted payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -59,6 +59,7 @@ pub enum ErrorCode {
     IdConflict,
     NameConflict,
     NotCancellable,
+    DepositRejected,
     CheckOutdated,
     UnknownCursor,
     RequestTooLarge,
@@ -90,9 +91,11 @@ impl ErrorCode {
             Self::NotFound | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::IdConflict | Self::NameConflict | Self::NotCancellable | Self::CheckOutdated => {
-                StatusCode::CONFLICT
-            }
+            Self::IdConflict
+            | Self::NameConflict
+            | Self::DepositRejected
+            | Self::NotCancellable
+            | Self::CheckOutdated => StatusCode::CONFLICT,
             Self::UnknownCursor => StatusCode::GONE,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::QueueFull | Self::Overloaded | Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,

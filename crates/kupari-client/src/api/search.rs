@@ -23,6 +23,9 @@ pub struct PaymentQuery {
     /// The current status. `saved` excludes `settled`.
     #[param(inline)]
     pub status: Option<PaymentStatus>,
+    /// What a queued payment waits on, such as `approval`.
+    #[param(inline)]
+    pub waiting_on: Option<WaitingOn>,
     /// The payer's id of the payment, which is its idempotency key.
     pub id: Option<String>,
     /// The whole reference.

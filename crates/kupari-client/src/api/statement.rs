@@ -62,6 +62,46 @@ pub struct DailyStatement {
     pub summary: StatementSummary,
 }
 
+/// The query of `GET /v1/period-statement`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PeriodQuery {
+    /// The first day.
+    #[param(value_type = String, format = Date)]
+    pub from: Date,
+    /// The last day, which is included.
+    #[param(value_type = String, format = Date)]
+    pub to: Date,
+    /// The IANA time zone of those days. The default is `UTC`.
+    #[param(example = "Europe/Helsinki", nullable = false)]
+    pub time_zone: Option<String>,
+    /// The default is `json`.
+    #[param(inline)]
+    pub format: Option<StatementFormat>,
+}
+
+/// The roll-up of the statements `first_number` to `number`, which were settled in a period. If there
+/// are none, `number` is the last earlier one, and all sums are 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PeriodStatement {
+    /// The first day.
+    #[schema(value_type = String, format = Date)]
+    pub from: Date,
+    /// The last day.
+    #[schema(value_type = String, format = Date)]
+    pub to: Date,
+    /// The time zone of those days.
+    pub time_zone: String,
+    /// Whether the ledger has a block after the period's end, so that the figures can no longer change.
+    pub complete: bool,
+    /// The number of the period's first statement.
+    pub first_number: u64,
+    /// The figures.
+    #[serde(flatten)]
+    pub summary: StatementSummary,
+}
+
 /// The query of `GET /v1/statements/{number}`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -190,7 +230,7 @@ impl StatementSummary {
 /// A statement in the `json` format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
-    /// The figures. Those of a day also have the other fields of `DailyStatement`.
+    /// The figures. Those of a day or a period also have the other fields of `DailyStatement` or `PeriodStatement`.
     pub summary: StatementSummary,
     /// Every change from the opening balance to the closing balance.
     pub entries: Vec<StatementEntry<'static>>,
@@ -233,11 +273,11 @@ pub struct StatementEntry<'a> {
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub saved_at: Option<Timestamp>,
-    /// Only in the export of a day: the number of the statement that has the entry.
+    /// Only in the export of a day or a period: the number of the statement that has the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub statement: Option<u64>,
-    /// Only in the export of a day: the `settled_at` of that statement.
+    /// Only in the export of a day or a period: the `settled_at` of that statement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime, nullable = false)]
     #[serde(serialize_with = "crate::time::serialize_timestamp")]

@@ -8,7 +8,7 @@ use super::download::limit_silence;
 use super::{NodeClient, NodeError, StatementDownload, fetch_json, read_json, send};
 use crate::api::{
     BulkRequest, DailyStatementPage, DailyStatementQuery, Date, DuplicateQuery, ExportQuery,
-    NewPayment, PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, Statement,
+    NewPayment, PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, PeriodQuery, Statement,
     StatementPage, StatementQuery,
 };
 
@@ -83,6 +83,14 @@ impl NodeClient {
     ) -> Result<StatementDownload, NodeError> {
         let path = ["v1", "daily-statements", &date.to_string()];
         start_download(self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT), query).await
+    }
+
+    /// Starts the download of the statements of a period, as one.
+    pub async fn export_period(&self, query: &PeriodQuery) -> Result<StatementDownload, NodeError> {
+        let request =
+            self.create_request(Method::GET, &["v1", "period-statement"]).timeout(EXPORT_TIMEOUT);
+        let request = request.query(&PeriodQuery { format: None, ..query.clone() });
+        start_download(request, &ExportQuery { format: query.format }).await
     }
 
     fn create_export_request(&self, number: u64) -> RequestBuilder {

@@ -122,6 +122,7 @@ fn convert_balance(api: &Api, balance: core::Balance) -> Json<Balance> {
         saved_minor: balance.saved,
         saved_unsettled_minor: balance.saved.wrapping_sub(balance.settled).cast_signed(),
         settled_minor: balance.settled,
+        wallet_minor: balance.wallet,
         bond_minor: balance.bond,
         withdrawable_minor: balance.withdrawable,
         shortfall_minor: balance.queued.saturating_sub(balance.available),

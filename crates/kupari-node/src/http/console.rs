@@ -44,6 +44,7 @@ const MODULES: &[Asset] = &include_modules![
     "activity.js",
     "amount.js",
     "api.js",
+    "approvals.js",
     "details.js",
     "dom.js",
     "download.js",

@@ -23,7 +23,7 @@ use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
 use super::statements::{read_catalog, stream_statement};
 use crate::clock::to_timestamp;
-use crate::reports::{Period, StatementCatalog, summarize_statement};
+use crate::reports::{Period, RollUp, StatementCatalog, summarize_statement};
 
 const MAX_LIMIT: u32 = 31;
 
@@ -77,7 +77,7 @@ pub(super) async fn get_daily_statement(
         let parts = parts.collect::<io::Result<_>>()?;
         let roll_up = day.roll_up(&membership, catalog)?;
         let period = Period::new(membership, catalog.merge_statements(day.indexes)?);
-        Ok(Some((period.with_day(roll_up, parts), listing)))
+        Ok(Some((period.with_roll_up(RollUp::Day(roll_up), parts), listing)))
     });
     let (period, listing) = found.await?.ok_or_else(|| {
         let detail = format!("{date} has no statement; /v1/daily-statements lists the days");

@@ -4,15 +4,16 @@ use std::sync::LazyLock;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use kupari_client::api::Problem;
+use kupari_client::api::{PeriodStatement, Problem};
 use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use super::{
-    account, account_events, approvals, audit, checks, daily_statements, events, health, metrics,
-    payments, readiness, receipts, search, statements, token_info, tokens,
+    account, account_events, approvals, audit, checks, daily_statements, deposits, events, health,
+    metrics, payments, period_statement, readiness, receipts, search, statements, token_info,
+    tokens,
 };
 
 #[derive(OpenApi)]
@@ -44,6 +45,8 @@ use super::{
         statements::get_statement,
         daily_statements::list_daily_statements,
         daily_statements::get_daily_statement,
+        period_statement::get_period_statement,
+        deposits::submit_deposit,
         events::get_events,
         events::stream_events,
         account_events::list_account_events,
@@ -60,7 +63,7 @@ use super::{
         readiness::check_readiness,
         metrics::get_metrics,
     ),
-    components(schemas(Problem)),
+    components(schemas(Problem, PeriodStatement)),
     security(("token" = [])),
     modifiers(&SharedDefinitions),
 )]

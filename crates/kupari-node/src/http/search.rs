@@ -67,6 +67,7 @@ pub(super) fn create_page_response(
 /// "never paid". It precedes the search, which then finds a payment that is recovered meanwhile.
 async fn check_no_match_is_forgotten(api: &Api, filter: &Filter) -> Result<(), ApiError> {
     if filter.direction == Some(Direction::Incoming)
+        || filter.waiting_on.is_some()
         || filter.status.is_some_and(|status| !status.is_saved())
     {
         return Ok(());
@@ -137,6 +138,7 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         counterparty: query.counterparty.map(find_counterparty).transpose()?,
         direction: query.direction,
         status: query.status,
+        waiting_on: query.waiting_on,
         id: query.id,
         amount: query.amount_minor,
         texts: [query.reference, None, query.invoice, query.shipment, query.leg],

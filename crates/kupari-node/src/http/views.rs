@@ -3,15 +3,14 @@
 use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, WithTotal};
 use kupari_protocol::api::{
     AccountChange, AccountChangeKind, ActionKind, BalanceCrossing, Cursor, Event, EventBody,
-    Failure, FeedCorrection, FeedSum, HoldReason, MissingRange, PaymentStatus, PaymentView,
-    Priority, WaitingOn,
+    Failure, FeedCorrection, FeedSum, MissingRange, PaymentStatus, PaymentView, Priority,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{AccountId, Remittance};
 
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
-use crate::reports::summarize_statement;
+use crate::reports::{convert_waiting_on, summarize_statement};
 
 pub(super) fn get_name(node: &NodeHandle, member: AccountId) -> String {
     node.membership().registry.get_name(member).to_owned()
@@ -67,7 +66,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         reference: view.remittance.reference,
         status: json::PaymentStatus::Queued,
         sequence: None,
-        waiting_on: None,
+        waiting_on: convert_waiting_on(view.status),
         refusal_reason: None,
         statement: None,
         settled_at: None,
@@ -75,22 +74,12 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         private,
     };
     match view.status {
-        PaymentStatus::Queued { waiting_on, expires_at_ms, shortfall } => {
+        PaymentStatus::Queued { expires_at_ms, shortfall, .. } => {
             payment.private.expires_at = expires_at_ms.map(to_timestamp);
             payment.private.shortfall_minor = shortfall;
-            payment.waiting_on = Some(match waiting_on {
-                WaitingOn::Funds => json::WaitingOn::Funds,
-                WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
-                WaitingOn::Hold(HoldReason::Recovery) => json::WaitingOn::Recovery,
-                WaitingOn::Hold(HoldReason::Approval) => json::WaitingOn::Approval,
-                WaitingOn::Hold(HoldReason::Release) => json::WaitingOn::Release,
-                WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
-                WaitingOn::Hold(HoldReason::Confirmation) => json::WaitingOn::Confirmation,
-            });
         }
         PaymentStatus::Pending { sequence } => {
             (payment.status, payment.sequence) = (json::PaymentStatus::Pending, Some(sequence));
-            payment.waiting_on = Some(json::WaitingOn::Quorum);
         }
         PaymentStatus::Saved { sequence } => {
             (payment.status, payment.sequence) = (json::PaymentStatus::Saved, Some(sequence));

@@ -11,7 +11,7 @@ use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_client::time::format_timestamp;
 
 use super::statement::{EntryCounts, EntryId};
-use super::{IndexView, Period};
+use super::{IndexView, Period, RollUp};
 
 const CSV_COLUMNS: [&str; 16] = [
     "statement",
@@ -55,9 +55,12 @@ pub fn export_statement(
 
 fn describe_closing(period: &Period, counts: EntryCounts) -> String {
     let summary = &period.summary;
-    let prefix = match period.day.as_ref().filter(|day| !day.complete) {
-        Some(day) => format!("incomplete day {}, up to statement {}: ", day.date, summary.number),
-        None => String::new(),
+    let prefix = match &period.roll_up {
+        Some(days) if !days.is_complete() => {
+            format!("incomplete {}, up to statement {}: ", days.describe_days(), summary.number)
+        }
+        Some(days @ RollUp::Days(..)) => format!("{}: ", days.describe_days()),
+        _ => String::new(),
     };
     let StatementSummary { ledger_height, block_digest, checkpoint_height, .. } = summary;
     let EntryCounts { incoming, outgoing } = counts;
@@ -69,8 +72,9 @@ fn describe_closing(period: &Period, counts: EntryCounts) -> String {
 }
 
 fn write_json(period: &Period, view: &IndexView, output: &mut impl Write) -> io::Result<()> {
-    let summary = match &period.day {
-        Some(day) => serde_json::to_string(day)?,
+    let summary = match &period.roll_up {
+        Some(RollUp::Day(day)) => serde_json::to_string(day)?,
+        Some(RollUp::Days(days, _)) => serde_json::to_string(days)?,
         None => serde_json::to_string(&period.summary)?,
     };
     write!(output, r#"{{"summary":{summary},"entries":["#)?;

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use kupari_client::api::{self as json, Direction};
-use kupari_protocol::api::{Failure, PaymentStatus, PaymentView, SparseOptions};
+use kupari_protocol::api::{
+    Failure, HoldReason, PaymentStatus, PaymentView, SparseOptions, WaitingOn,
+};
 use kupari_protocol::history::{AcceptedPayment, HistoryBody, HistoryEntry};
 use kupari_types::{AccountId, Header, Receipt, Remittance};
 
@@ -101,6 +103,22 @@ impl From<Row<'_>> for PaymentView {
             status: row.status,
         }
     }
+}
+
+/// Returns what a payment with `status` waits on, as the API names it.
+pub fn convert_waiting_on(status: PaymentStatus) -> Option<json::WaitingOn> {
+    let PaymentStatus::Queued { waiting_on, .. } = status else {
+        return matches!(status, PaymentStatus::Pending { .. }).then_some(json::WaitingOn::Quorum);
+    };
+    Some(match waiting_on {
+        WaitingOn::Funds => json::WaitingOn::Funds,
+        WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
+        WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
+        WaitingOn::Hold(HoldReason::Recovery) => json::WaitingOn::Recovery,
+        WaitingOn::Hold(HoldReason::Confirmation) => json::WaitingOn::Confirmation,
+        WaitingOn::Hold(HoldReason::Approval) => json::WaitingOn::Approval,
+        WaitingOn::Hold(HoldReason::Release) => json::WaitingOn::Release,
+    })
 }
 
 /// Returns whether `entry` adds details to a part of the feed that an earlier entry reported.

@@ -16,8 +16,10 @@ use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 
+use jiff::tz::TimeZone;
 use kupari_client::api::{
-    DailyStatement, Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
+    DailyStatement, Date, Direction, EntryKind, PeriodStatement, RemittanceDetails, StatementEntry,
+    StatementSummary,
 };
 use kupari_protocol::api::{Listing, Statement, StatementId};
 use kupari_types::ledger::{SettledAccount, SettledPair};
@@ -34,10 +36,36 @@ pub struct Period {
     pub(super) membership: Arc<Membership>,
     pub(super) member: AccountId,
     statement: Statement,
-    /// The day that the period rolls up, if it does.
-    pub(super) day: Option<DailyStatement>,
+    /// The days that the period rolls up, if it does.
+    pub(super) roll_up: Option<RollUp>,
     /// The statements that the period consists of, oldest first.
     parts: Vec<Statement>,
+}
+
+/// The summary of a period that consists of whole days.
+#[allow(missing_docs, reason = "the variants' types are documented")]
+pub enum RollUp {
+    Day(DailyStatement),
+    Days(PeriodStatement, TimeZone),
+}
+
+impl RollUp {
+    pub(super) fn is_complete(&self) -> bool {
+        match self {
+            Self::Day(day) => day.complete,
+            Self::Days(period, _) => period.complete,
+        }
+    }
+
+    /// Returns the words for the days, such as `day 2027-01-31`.
+    pub(super) fn describe_days(&self) -> String {
+        match self {
+            Self::Day(day) => format!("day {}", day.date),
+            Self::Days(PeriodStatement { from, to, time_zone, .. }, _) => {
+                format!("period {from} to {to} in {time_zone}")
+            }
+        }
+    }
 }
 
 /// Identifies an entry in its own statement, also when a day's export has it.
@@ -102,23 +130,47 @@ impl Period {
             summary: summarize_statement(&membership, &statement),
             membership,
             member: statement.member,
-            day: None,
+            roll_up: None,
             parts: vec![statement.clone()],
             statement,
         }
     }
 
-    /// Makes this the period of `day`, whose statements are the non-empty `parts`.
-    pub fn with_day(self, day: DailyStatement, parts: Vec<Statement>) -> Self {
-        Self { day: Some(day), parts, ..self }
+    /// Makes this the period of `roll_up`, whose statements are the non-empty `parts`.
+    pub fn with_roll_up(self, roll_up: RollUp, parts: Vec<Statement>) -> Self {
+        Self { roll_up: Some(roll_up), parts, ..self }
+    }
+
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.roll_up.as_ref().is_some_and(|roll_up| !roll_up.is_complete())
     }
 
     /// Returns the part of the export's file name that identifies the period.
     pub fn format_label(&self) -> String {
-        match &self.day {
+        let label = match &self.roll_up {
             None => self.summary.number.to_string(),
-            Some(day) if day.complete => day.date.to_string(),
-            Some(day) => format!("{}-incomplete", day.date),
+            Some(RollUp::Day(day)) => day.date.to_string(),
+            Some(RollUp::Days(period, _)) => format!("{}-to-{}", period.from, period.to),
+        };
+        if self.is_incomplete() { label + "-incomplete" } else { label }
+    }
+
+    /// Returns the day of the Unix time `time_ms` in the period's time zone.
+    pub(super) fn get_date(&self, time_ms: u64) -> Date {
+        let zone = match &self.roll_up {
+            Some(RollUp::Days(_, zone)) => zone,
+            _ => &TimeZone::UTC,
+        };
+        zone.to_datetime(to_timestamp(time_ms)).date()
+    }
+
+    /// Returns the days of the opening and the closing balance.
+    pub(super) fn get_balance_dates(&self) -> [Date; 2] {
+        let last_date = self.get_date(self.statement.closing.block.time_ms);
+        match &self.roll_up {
+            Some(RollUp::Days(period, _)) if period.complete => [period.from, period.to],
+            Some(RollUp::Days(period, _)) => [period.from, last_date.max(period.from)],
+            _ => [last_date; 2],
         }
     }
 
@@ -152,7 +204,7 @@ impl Period {
                 Direction::Outgoing => counts.outgoing += 1,
             }
             let statement = self.parts[part_index].get_id();
-            if self.day.is_some() {
+            if self.roll_up.is_some() {
                 entry.statement = Some(statement.number);
                 entry.settled_at = Some(to_timestamp(statement.time_ms));
             }

@@ -241,7 +241,8 @@ fn day_has_the_entries_of_its_statements_and_says_whether_it_is_complete() {
     let create_day = |complete| {
         let day =
             json::DailyStatement { date, complete, first_number: 2, summary: summary.clone() };
-        Period::new(membership.clone(), merged.clone()).with_day(day, parts.clone())
+        Period::new(membership.clone(), merged.clone())
+            .with_roll_up(RollUp::Day(day), parts.clone())
     };
 
     // The CSV rows lack the running balance, which depends on the order.

@@ -14,12 +14,17 @@ use crate::api::{
     AccessError, AuditAction, Credential, Failure, MAX_TOKEN_COUNT, RequestError, Token, TokenHash,
     TokenList, TokenName, TokenPolicy,
 };
+use crate::message::FailedId;
 use crate::payments::record::PaymentsRecord;
 use crate::step::Step;
 
 /// Returns the id under which the log of failed ids has a revocation. No payment's id has U+0000.
 fn create_revocation_id(hash: &TokenHash) -> String {
     format!("\0{hash:?}")
+}
+
+fn compute_revocation(step: &Step, hash: &TokenHash) -> FailedId {
+    step.working.failure_key.compute_failed_id(&create_revocation_id(hash), Failure::Cancelled)
 }
 
 fn has_recovered_revocation(step: &Step, hash: &TokenHash) -> bool {
@@ -96,6 +101,15 @@ pub(crate) fn create_token(
         Some(state) if state.token.hash == hash => return Ok(state.token.clone()),
         Some(_) => return Err(AccessError::NameInUse(name)),
         None if tokens.len() >= MAX_TOKEN_COUNT => return Err(AccessError::TooManyTokens),
+        // A delayed repeat must not undo the revocation.
+        None if step
+            .state()
+            .get_failure_log(step.member)
+            .ids
+            .contains(&compute_revocation(step, &hash)) =>
+        {
+            return Err(AccessError::NameInUse(name));
+        }
         None => {}
     }
     actor.log_action(step, AuditAction::CreateToken(name.clone(), policy.clone()));
@@ -118,9 +132,7 @@ pub(crate) fn revoke_token(
     let is_known =
         configured_hash.is_some() || replicated.is_some() || access.revoked_names.contains(&name);
     for (hash, is_configured) in replicated.into_iter().chain(configured.map(|hash| (hash, true))) {
-        let id = create_revocation_id(&hash);
-        let failed_id = step.working.failure_key.compute_failed_id(&id, Failure::Cancelled);
-        step.record(PaymentsRecord::LogFailedId(failed_id));
+        step.record(PaymentsRecord::LogFailedId(compute_revocation(step, &hash)));
         record_revocation(step, actor, name.clone(), is_configured.then_some(hash));
     }
     is_known.then_some(()).ok_or(RequestError::NotFound)

@@ -20,6 +20,8 @@ pub struct Balance {
     pub saved: u128,
     /// The balance in the ledger's matured cut.
     pub settled: u128,
+    /// The funds on the ledger that a deposit can move to the balance.
+    pub wallet: u128,
     /// The bond.
     pub bond: u64,
     /// `available - queued`, or 0 if the ledger would not pay out a withdrawal.

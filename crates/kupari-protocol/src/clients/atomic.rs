@@ -20,7 +20,7 @@ pub(super) fn check_group(
     committed: &mut Committed<'_>,
     actor: &Actor,
     mut funds: ReservedFunds,
-    payments: &[PaymentRequest],
+    payments: &mut [PaymentRequest],
 ) -> io::Result<Result<(), RequestError>> {
     if payments.first().and_then(|payment| payment.options.get_group()).is_none() {
         return Ok(Ok(()));
@@ -43,7 +43,9 @@ pub(super) fn check_group(
     }
     let (mut admission, mut queue_size) = (Admission::new(step, actor), QueueSize::new(step));
     let mut remittance_bytes = 0;
-    Ok(payments.iter().enumerate().try_for_each(|(index, request)| {
+    Ok(payments.iter_mut().enumerate().try_for_each(|(index, request)| {
+        // The room in the queue depends on whether the payment waits for an approval.
+        admission.set_controls(request);
         let create_error = |error| RequestError::AtomicRow(index as u32, error);
         remittance_bytes += request.remittance.count_bytes();
         request.validate(&step.membership, step.member).map_err(create_error)?;

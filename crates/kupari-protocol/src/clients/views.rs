@@ -48,6 +48,7 @@ pub(super) fn get_balance(
         queued,
         saved: state.get_saved_balance(),
         settled,
+        wallet: account.wallet,
         bond,
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
         unreported: state.sum_uncovered(Direction::Incoming)

@@ -164,7 +164,7 @@ impl Simulation {
             let payment = &mut self.groups[group].client.payments[index];
             let view = match answer {
                 Ok(view) => view,
-                Err(PaymentError::QueueFull) => None,
+                Err(PaymentError::QueueFull | PaymentError::DailyLimit { .. }) => None,
                 // The member forgot the id, and then accepted the client's conflicting request.
                 Err(PaymentError::IdConflict { field, .. }) if !is_intact && field == "payee" => {
                     payment.status = Some(PaymentStatus::Failed(Failure::PossibleDuplicate));
@@ -249,8 +249,8 @@ impl Simulation {
             );
             return Ok(());
         }
-        if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. } = view.status {
-            self.confirm_payment(group, index);
+        if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(reason), .. } = view.status {
+            self.end_hold(group, index, reason);
         }
         let earlier = self.get_binding_status(group, index);
         let payment = &mut self.groups[group].client.payments[index];
@@ -304,7 +304,7 @@ impl Simulation {
             request.options.process_after_ms.is_some_and(|due_ms| due_ms > latest_clock_ms);
         require!(
             (!is_intact
-                || (&view.remittance, &view.options) == (&request.remittance, &request.options))
+                || (&view.remittance, &*view.options) == (&request.remittance, &*request.options))
                 && !((is_early || payment.is_created_expired)
                     && matches!(get_decision(view.status), Some(Ok(_)))),
             Status,
@@ -345,6 +345,6 @@ impl Simulation {
             Status,
             "member {member} reported {view:?}, but its chain has it at {sequences:?}"
         );
-        Ok(())
+        self.check_controls(group, index, view)
     }
 }

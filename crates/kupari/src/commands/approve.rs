@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{ListedPayment, PaymentQuery, PaymentStatus, WaitingOn};
+use kupari_client::api::{ListedPayment, PaymentQuery, WaitingOn};
 use kupari_client::spreadsheet::escape_formulas;
 use kupari_types::text::normalize_text;
 use serde_json::json;
@@ -21,7 +21,7 @@ const PAGE_LIMIT: u32 = 1_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The id of a payment that waits on approval. `kupari payments --status queued` lists them.
+    /// The id of a payment that waits on approval. `kupari payments --waiting-on approval` lists them.
     #[arg(long, required_unless_present = "result_file", conflicts_with = "result_file")]
     id: Option<String>,
     /// The result file of a payment run. Approves each of its payments that waits on approval.
@@ -100,13 +100,14 @@ async fn approve_run(args: &Args, client: &MemberClient, path: &Path) -> Result<
 
 /// Returns the payments that wait on approval, by id.
 async fn list_waiting_payments(client: &MemberClient) -> Result<BTreeMap<String, ListedPayment>> {
-    let status = Some(PaymentStatus::Queued);
-    let mut query = PaymentQuery { status, limit: Some(PAGE_LIMIT), ..PaymentQuery::default() };
+    let waiting_on = Some(WaitingOn::Approval);
+    let mut query = PaymentQuery { waiting_on, limit: Some(PAGE_LIMIT), ..PaymentQuery::default() };
     let mut payments = BTreeMap::new();
     loop {
         let page = client.call(|node| node.list_payments(&query)).await?;
-        let waiting = page.data.into_iter().filter(|it| it.waiting_on == Some(WaitingOn::Approval));
-        payments.extend(waiting.filter_map(|payment| Some((payment.id.clone()?, payment))));
+        payments.extend(
+            page.data.into_iter().filter_map(|payment| Some((payment.id.clone()?, payment))),
+        );
         query.cursor = page.next_cursor;
         if query.cursor.is_none() {
             return Ok(payments);

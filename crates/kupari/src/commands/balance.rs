@@ -43,6 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for (name, amount) in [
         ("available", format_decimal(balance.available_minor)),
         ("pending out", format_decimal(balance.pending_out_minor)),
+        ("held", format_decimal(balance.held_minor)),
         ("queued", format_decimal(balance.queued_minor)),
         ("shortfall", format_decimal(balance.shortfall_minor)),
         ("withdrawable", format_decimal(balance.withdrawable_minor)),
@@ -50,6 +51,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("unsettled", format_signed_decimal(balance.saved_unsettled_minor)),
         ("settled", format_decimal(balance.settled_minor)),
         ("bond", format_decimal(balance.bond_minor)),
+        ("wallet", format_decimal(balance.wallet_minor)),
     ] {
         println!("{name:<12}{amount:>20} {}", balance.currency);
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{
-    Direction, ListedPayment, Order, PaymentQuery, PaymentStatus, TextMatch, Timestamp,
+    Direction, ListedPayment, Order, PaymentQuery, PaymentStatus, TextMatch, Timestamp, WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
 
@@ -24,6 +24,9 @@ pub struct Args {
     /// `queued`, `pending`, `saved`, `settled`, `refused`, `cancelled` or `expired`.
     #[arg(long)]
     status: Option<PaymentStatus>,
+    /// What a queued payment waits on, such as `approval`, `release` or `funds`.
+    #[arg(long, value_name = "CAUSE")]
+    waiting_on: Option<WaitingOn>,
     /// The payer's id of the payment.
     #[arg(long)]
     id: Option<String>,
@@ -75,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         counterparty: args.counterparty,
         direction: args.direction,
         status: args.status,
+        waiting_on: args.waiting_on,
         id: args.id,
         reference: args.reference,
         reference_contains: args.reference_contains,

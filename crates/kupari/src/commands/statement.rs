@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{
-    DailyStatement, DailyStatementQuery, Date, ExportQuery, StatementFormat, StatementQuery,
-    StatementSummary,
+    DailyStatement, DailyStatementQuery, Date, ExportQuery, PeriodQuery, StatementFormat,
+    StatementQuery, StatementSummary,
 };
 use kupari_client::{MemberClient, NodeClient, StatementDownload};
 
@@ -22,6 +22,16 @@ pub struct Args {
     /// Export the statements of this UTC day, such as 2027-01-31, as one.
     #[arg(long, value_name = "DATE", conflicts_with_all = ["number", "list", "daily"])]
     day: Option<Date>,
+    /// Export the statements from the start of this day to the end of --to, as one.
+    #[arg(long, value_name = "DATE", requires = "to")]
+    #[arg(conflicts_with_all = ["number", "day", "list", "daily"])]
+    from: Option<Date>,
+    /// The last day of the period, which is included.
+    #[arg(long, value_name = "DATE", requires = "from")]
+    to: Option<Date>,
+    /// The IANA time zone of --from and --to, such as Europe/Helsinki. The default is UTC.
+    #[arg(long, value_name = "ZONE", requires = "from")]
+    time_zone: Option<String>,
     /// List the figures of the latest statements, or of those up to NUMBER, instead.
     #[arg(long, conflicts_with_all = ["format", "output_file"])]
     list: bool,
@@ -72,7 +82,10 @@ pub async fn run(args: Args) -> Result<()> {
     let query = ExportQuery { format };
     // This moves on from a hung node sooner than an export, whose headers may take a minute.
     client.call(NodeClient::get_status).await?;
-    let download = if let Some(date) = args.day {
+    let download = if let Some((from, to)) = args.from.zip(args.to) {
+        let query = PeriodQuery { from, to, time_zone: args.time_zone, format };
+        client.call(|node| node.export_period(&query)).await?
+    } else if let Some(date) = args.day {
         client.call(|node| node.export_day(date, &query)).await?
     } else {
         let number = match args.number {

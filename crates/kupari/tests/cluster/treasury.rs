@@ -2,6 +2,7 @@
 
 mod account_changes;
 mod benchmark;
+mod periods;
 mod search;
 mod statements;
 

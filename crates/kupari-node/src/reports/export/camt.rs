@@ -58,7 +58,7 @@ pub(super) fn write_document(
     if period.first_number != *number {
         id += &format!("-{number}");
     }
-    let pagination = match period.day.as_ref().is_some_and(|day| !day.complete) {
+    let pagination = match period.is_incomplete() {
         true => "<StmtPgntn><PgNb>1</PgNb><LastPgInd>false</LastPgInd></StmtPgntn>",
         false => "",
     };
@@ -85,13 +85,13 @@ pub(super) fn write_document(
          <Othr><Id>kupari-{network_prefix}</Id></Othr></FinInstnId></Svcr></Acct>"
     )?;
     // The date of the previous settlement would be that of `PRCD`, not of `OPBD`.
-    for (code, amount) in [("OPBD", summary.opening_minor), ("CLBD", summary.closing_minor)] {
+    let balances = [("OPBD", summary.opening_minor), ("CLBD", summary.closing_minor)];
+    for ((code, amount), date) in balances.into_iter().zip(period.get_balance_dates()) {
         writeln!(
             output,
             "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy=\"{currency}\">{}</Amt>\
-             <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>{}</Dt></Dt></Bal>",
+             <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>{date}</Dt></Dt></Bal>",
             format_decimal(amount),
-            settled_at.strftime("%F")
         )?;
     }
     let [credit_sum, debit_sum, total_sum] = compute_sums(summary).map(format_decimal);
@@ -101,12 +101,7 @@ pub(super) fn write_document(
          <TtlCdtNtries><Sum>{credit_sum}</Sum></TtlCdtNtries>\
          <TtlDbtNtries><Sum>{debit_sum}</Sum></TtlDbtNtries></TxsSummry>"
     )?;
-    let dates = format!(
-        "<BookgDt><Dt>{0}</Dt></BookgDt><ValDt><Dt>{0}</Dt></ValDt>",
-        settled_at.strftime("%F")
-    );
-    let counts =
-        period.write_entries(view, |entry, id| write_entry(period, entry, id, &dates, output))?;
+    let counts = period.write_entries(view, |entry, id| write_entry(period, entry, id, output))?;
     writeln!(
         output,
         "<AddtlStmtInf>{}</AddtlStmtInf></Stmt>\n</BkToCstmrStmt></Document>",
@@ -118,11 +113,10 @@ fn write_entry(
     period: &Period,
     entry: &StatementEntry<'_>,
     EntryId { statement, entry_number }: EntryId,
-    dates: &str,
     output: &mut impl Write,
 ) -> io::Result<()> {
     let StatementEntry { kind, counterparty, .. } = entry;
-    let currency = period.summary.currency;
+    let (currency, date) = (period.summary.currency, period.get_date(statement.time_ms));
     let (indicator, family, role, payer) = match entry.direction {
         Direction::Incoming => {
             ("CRDT", "RCDT", "Dbtr", period.membership.registry.find_account(counterparty))
@@ -132,7 +126,7 @@ fn write_entry(
     write!(
         output,
         "<Ntry><Amt Ccy=\"{currency}\">{}</Amt><CdtDbtInd>{indicator}</CdtDbtInd>\
-         <Sts><Cd>BOOK</Cd></Sts>{dates}",
+         <Sts><Cd>BOOK</Cd></Sts><BookgDt><Dt>{date}</Dt></BookgDt><ValDt><Dt>{date}</Dt></ValDt>",
         format_decimal(entry.amount_minor)
     )?;
     if let Some((payer, sequence)) = payer.zip(entry.sequence) {

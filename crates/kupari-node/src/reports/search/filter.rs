@@ -5,13 +5,13 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use kupari_client::api::{Direction, PaymentStatus, TextMatch};
+use kupari_client::api::{Direction, PaymentStatus, TextMatch, WaitingOn};
 use kupari_types::AccountId;
 use kupari_types::text::{fold_text, is_equivalent, is_same_identifier, iter_spellings};
 
 use crate::reports::PaymentSelector;
 use crate::reports::index::{Class, Key, Segment, TimeRange};
-use crate::reports::row::Row;
+use crate::reports::row::{Row, convert_waiting_on};
 
 /// A payment must satisfy every condition that is set.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +20,7 @@ pub struct Filter {
     pub counterparty: Option<AccountId>,
     pub direction: Option<Direction>,
     pub status: Option<PaymentStatus>,
+    pub waiting_on: Option<WaitingOn>,
     pub id: Option<String>,
     pub amount: Option<u64>,
     /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
@@ -40,6 +41,7 @@ impl Filter {
         self.counterparty.is_none_or(|counterparty| counterparty == row.counterparty)
             && self.direction.is_none_or(|direction| direction == row.direction)
             && self.status.is_none_or(|status| status == row.get_public_status())
+            && self.waiting_on.is_none_or(|cause| convert_waiting_on(row.status) == Some(cause))
             && self.amount.is_none_or(|amount| amount == row.amount)
             && self.overlaps_times(TimeRange::new(row.time_ms))
             && self
@@ -84,7 +86,8 @@ impl Filter {
         let status =
             self.status.map(|status| if status.is_saved() { PaymentStatus::Saved } else { status });
         let is_admitted = |class: &Class| {
-            self.direction.is_none_or(|direction| direction == class.0)
+            self.waiting_on.is_none()
+                && self.direction.is_none_or(|direction| direction == class.0)
                 && status.is_none_or(|status| status == class.1)
         };
         Class::ALL.into_iter().filter(is_admitted).collect()

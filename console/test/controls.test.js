@@ -1,0 +1,132 @@
+/** @file Approvals, holds, and figures that must stay readable. */
+
+/** @import { Page } from "playwright-core" */
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { openConsole, saveScreenshot, TIMEOUT_MS } from "./fixture.js";
+import {
+  browser,
+  devnet,
+  downloadFile,
+  enterPayment,
+  findPayButton,
+  testSignedIn,
+  testSpending,
+} from "./steps.js";
+
+/**
+ * Opens the details of the only payment in a list of the Approvals page.
+ * @param {Page} page
+ * @param {string} cause
+ */
+async function openWaitingPayment(page, cause) {
+  await page.getByRole("link", { name: "Approvals" }).click();
+  await page.locator(`#${cause}-results`).getByRole("button", { name: "Details" }).click();
+  return page.getByRole("dialog");
+}
+
+/**
+ * Returns whether any of the elements that `selector` matches scrolls sideways.
+ * @param {Page} page
+ * @param {string} selector
+ */
+function hasOverflow(page, selector) {
+  return page
+    .locator(selector)
+    .evaluateAll((all) => all.some((it) => it.scrollWidth > it.clientWidth));
+}
+
+testSpending("a clerk's payment is paid once somebody else approves it", 600n, async (page) => {
+  const rules = "--name clerk --permissions read,pay,approve --approval-above 5";
+  const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();
+  const { page: clerkPage } = await openConsole(browser, { ...devnet.getNode(), token });
+  await enterPayment(clerkPage, { amount: "6", invoice: "APPROVE-1" });
+  await findPayButton(clerkPage).click();
+  await clerkPage.getByText("only if somebody else approves it").waitFor();
+  const ownDialog = await openWaitingPayment(clerkPage, "approval");
+  assert.deepEqual(await ownDialog.getByRole("button").allTextContents(), [
+    "Close",
+    "Cancel payment",
+  ]);
+
+  const dialog = await openWaitingPayment(page, "approval");
+  await dialog.getByText("clerk", { exact: true }).waitFor();
+  await saveScreenshot(page, "approvals");
+  await dialog.getByRole("button", { name: "Approve 6.00" }).click();
+  await dialog.getByText("Paid and final").waitFor();
+  await ownDialog.getByText("Approved by").waitFor();
+  await clerkPage.context().close();
+});
+
+testSpending("a hold is reserved until it is released", 700n, async (page) => {
+  await page.getByRole("link", { name: "New payment" }).click();
+  await page.getByLabel("When to pay").selectOption("hold");
+  await enterPayment(page, { amount: "7", invoice: "HOLD-1" });
+  await findPayButton(page).click();
+  await page.getByText("Its funds are reserved").waitFor();
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.locator("#held").getByText("7.00").waitFor();
+  const dialog = await openWaitingPayment(page, "release");
+  await dialog.getByRole("button", { name: "Release 7.00" }).click();
+  await dialog.getByText("Paid and final").waitFor();
+});
+
+testSignedIn("large figures fit the statements, whose entries have dates and ids", async (page) => {
+  await devnet.runCommand("pay --member 0 --payee member-1 --amount 4000000 --id large-id");
+  await devnet.runCommand("settle --member 0");
+  const query = "payments --member 0 --id large-id --status settled --json";
+  for (const signal = AbortSignal.timeout(TIMEOUT_MS); !(await devnet.runCommand(query));) {
+    await sleep(100, null, { signal });
+  }
+  await page.route(/v1\/(daily-)?statements/, async (route) => {
+    const body = await (await route.fetch()).text();
+    await route.fulfill({ body: body.replace(/_minor":"-?\d+"/g, '_minor":"123456789012345"') });
+  });
+  await page.getByRole("link", { name: "Statements" }).click();
+  await page.locator("#day-results tbody tr").waitFor();
+  await saveScreenshot(page, "large-statements");
+  assert.ok(!(await hasOverflow(page, "#statements-page .table-frame")));
+  await page.locator("#day-results").getByRole("button", { name: "Entries" }).first().click();
+  const row = page.getByRole("dialog").locator("tr", { hasText: "large-id" });
+  await row.getByText(/^\d{4}-\d\d-\d\d /).waitFor();
+  await page.getByRole("dialog").getByText("Closing balance").waitFor();
+  await saveScreenshot(page, "large-entries");
+  assert.ok(!(await hasOverflow(page, ".entries")));
+  assert.equal(await row.locator(".amount span").evaluate((it) => it.getClientRects().length), 1);
+  await page.keyboard.press("Escape");
+
+  await page.getByLabel("Period starts").fill("2001-01-01");
+  await page.getByLabel("Period ends").fill("2999-01-01");
+  const file = await downloadFile(
+    page.locator("#period-form").getByRole("button", { name: "CSV" }),
+  );
+  assert.match(await readFile(file, "utf8"), /large-id.*incomplete period 2001-01-01/s);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await saveScreenshot(page, "phone-large-statements");
+  assert.ok(!(await hasOverflow(page, "html, #statements-page .table-frame")));
+});
+
+testSignedIn(
+  "missing details and a balance that is ahead of the list are explained",
+  async (page) => {
+    await page.route(/v1\/(balance|payments|status)\?/, async (route) => {
+      const body = (await (await route.fetch()).text())
+        .replace('"unreported_minor":"0"', '"unreported_minor":"250"')
+        .replace('"warnings":[', '"warnings":["a raw cause"')
+        .replaceAll('"reference":""', '"reference":null');
+      await route.fulfill({ body });
+    });
+    await page.getByText("includes 2.50 from payments that are not listed yet").waitFor();
+    await page.getByRole("link", { name: "Payments" }).click();
+    await page
+      .locator("#search-results")
+      .getByText("Details have not arrived yet")
+      .first()
+      .waitFor();
+    assert.ok(await page.getByText("a raw cause").isHidden());
+    await page.getByText("For your administrator").click();
+    await page.getByText("a raw cause").waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  },
+);

@@ -1,0 +1,110 @@
+//! Deposits, which the node signs with its own key and sends to the ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use kupari_client::api::{Deposit, ErrorCode, NewDeposit};
+use kupari_client::{LedgerClient, LedgerError, Sender};
+use kupari_protocol::api::{Operation, Permission, RequestError};
+use kupari_types::ledger::Transaction;
+use kupari_types::{Digest, Domain, MAX_ID_BYTES};
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::authorization::Caller;
+use super::error::ApiError;
+use super::extract::{MAX_SMALL_BODY_BYTES, Query, WaitMs, read_body};
+use super::json::parse_object;
+use super::{ApiState, CALL_TIMEOUT};
+use crate::Setup;
+use crate::ledger_link::ViewStore;
+
+const DEFAULT_WAIT_MS: u32 = 10_000;
+
+/// What a node needs to send a transaction in its member's name.
+pub struct LedgerAccess {
+    /// Has the key, and the directory with the latest view.
+    pub setup: Arc<Setup>,
+    /// The ledger.
+    pub client: LedgerClient,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DepositParameters {
+    /// How long to wait for the ledger's block, from `0s` to `60s`. The default is `10s`.
+    #[param(inline, nullable = false)]
+    wait: Option<WaitMs>,
+}
+
+/// Deposit funds from the wallet
+///
+/// The same `id` never moves funds twice, so repeat the request until the response has a
+/// `ledger_height`. The feed then reports `account.deposited`. Requires the `withdraw` permission.
+#[utoipa::path(
+    post, path = "/v1/deposits", tag = "account", params(DepositParameters), request_body = NewDeposit,
+    responses(
+        (status = 201, description = "The ledger has executed the deposit.", body = Deposit),
+        (status = 202, description = "The deposit waits for a block.", body = Deposit),
+    ),
+)]
+pub(super) async fn submit_deposit(
+    api: ApiState,
+    caller: Caller,
+    Query(parameters): Query<DepositParameters>,
+    body: Body,
+) -> Result<(StatusCode, Json<Deposit>), ApiError> {
+    caller.require_permission(Permission::Withdraw)?;
+    let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
+    let NewDeposit { id, amount_minor: amount } = parse_object(&body)?;
+    if !(1..=MAX_ID_BYTES).contains(&id.len())
+        || !id.bytes().all(|byte| matches!(byte, b' '..=b'~'))
+    {
+        let detail = format!("id must have 1 to {MAX_ID_BYTES} printable ASCII characters");
+        return Err(ApiError::new(ErrorCode::InvalidField, "id", detail));
+    } else if amount == 0 {
+        let detail = "amount_minor must be greater than 0";
+        return Err(ApiError::new(ErrorCode::InvalidField, "amount_minor", detail));
+    }
+    let no_ledger = || RequestError::NotReady("a connection to the ledger".to_owned());
+    let LedgerAccess { setup, client } = api.ledger.as_ref().ok_or_else(no_ledger)?;
+    caller.execute(&api, Operation::LogDeposit { id: id.clone(), amount }).await?;
+    let transaction = Transaction::Deposit { id: Digest::compute(Domain::DepositId, &id), amount };
+    let sender = Sender::Member(setup.member, setup.keys.as_ref());
+    let submission = async {
+        // A ledger that lacks this node's latest block may have forgotten the id.
+        let store = ViewStore::new(setup);
+        if let Ok(Some((_, view))) = tokio::task::spawn_blocking(move || store.read_view()).await {
+            client.confirm_view(&view).await?;
+        }
+        client.submit_transaction(sender, &transaction).await
+    };
+    let status = timeout(CALL_TIMEOUT, submission)
+        .await
+        .unwrap_or(Err(LedgerError::Timeout(CALL_TIMEOUT)))?;
+    let wait_ms = parameters.wait.map_or(DEFAULT_WAIT_MS, |wait| wait.0);
+    let execution = client.wait_for_execution(sender, &transaction, status);
+    let ledger_height =
+        timeout(Duration::from_millis(wait_ms.into()), execution).await.ok().transpose()?;
+    let status = if ledger_height.is_some() { StatusCode::CREATED } else { StatusCode::ACCEPTED };
+    Ok((status, Json(Deposit { id, amount_minor: amount, ledger_height })))
+}
+
+impl From<LedgerError> for ApiError {
+    fn from(error: LedgerError) -> Self {
+        match error {
+            LedgerError::Rejected { .. } => {
+                Self::new(ErrorCode::DepositRejected, "amount_minor", error)
+            }
+            LedgerError::Refused(_) if !error.is_retryable() => {
+                Self::new(ErrorCode::DepositRejected, "id", error)
+            }
+            _ => RequestError::NotReady(format!("the ledger: {error}")).into(),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+# Tokens, approvals, holds and atomic requests
+
+## Problem
+
+In a trial of the released program, one `pay` token sent a firm's whole balance in 7 ms, and no payment, event or log named it. Tokens were in each node's
+configuration file, so a revocation reached one node at a time. Three legs of one shipment ended as saved, saved and refused.
+
+## Where the checks run
+
+| Option | Result |
+|---|---|
+| Each node applies the limits | Not built. Three nodes would each allow the whole daily limit. |
+| Every node authenticates from its own committed state | Not built. A follower lags, so it would refuse a new token and accept a revoked one. |
+| **The leader checks each change against its working state, and a node caches the tokens** | Chosen. |
+
+A submission uses the cached token, so it costs no further round trip. Any other request waits for one refresh that began after it. Concurrent requests
+share that refresh, so unknown tokens cause at most one call at a time. Only a token with the prefix `kupari_m_` causes any.
+
+## A restore
+
+| Option | Result |
+|---|---|
+| Suspend every token after a rollback | Not built. Every restore would stop the firm's systems, although most lose no revocation. |
+| **Add the revocation to the log of failed ids** | Chosen. A quorum of other members already stores that log, and a recovery already reads it. Only a gap in the log revokes every token. |
+
+## The audit log
+
+An entry in the history for each submission would double the entries of a member that pays singly, and wake every waiting reader once more.
+So a payment carries its own actions, and only the rare other changes are entries. The price is that the log has two sources, so its pages are not in one order.
+
+The name of the token is in each payment, and not a number that refers to a table. A history entry then stays readable without the state, and the tokens of configuration files need no table.
+The flags byte of the options keeps the released encoding for payments without a name.
+
+## Atomic requests
+
+The rows get consecutive queue indexes in one record. The first row competes for the funds of all, and a decided failure applies to all in the same step.
+So no new record, status or refusal reason was needed. The first version checked the queue's capacity before it marked the rows as waiting for an approval,
+and the acceptance then rejected some of them. The simulator found that in 7 of 100 seeds, with a queue of 10.
+
+## Holds
+
+A hold could reserve its funds on arrival, but it would then overtake older payments that are funded and not batched yet. It does so only if the whole queue stays funded.
+Otherwise the batch builder reserves them when the payment's turn comes.
