@@ -103,7 +103,8 @@ check_guard ledger-cut $protocol/chain/ledger_cut.rs '> cut.get_index(payer)' '=
 check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(header)' '|| true'
 check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
 check_guard stored-remittances $protocol/feed/incoming/early.rs 'key.1 <= next_index' 'false'
-check_guard checked-forwarding $protocol/aggregation/queue.rs 'validation.valid_count as u64' 'batches.len() as u64'
+check_guard partial-locks $safety/reduction.rs 'Ok(_) => endorsable.extend_from_slice(chain),' 'Ok(_) => {}'
+check_guard reduction-proof $protocol/aggregation/endorser/held.rs 'chain.check_double_spend(step, signed, conflict);' ''
 check_guard inherited-ids $protocol/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'
 check_guard certified-ids $protocol/payments/id_registry.rs \
@@ -114,7 +115,6 @@ check_guard reads-wait-for-commit $protocol/clients.rs \
     '_ => step.after_commit(action),' \
     'Work::Other(Request::Queue(QueueRequest::GetPayment { .. })) => step.gate.push_read(action), _ => step.after_commit(action),'
 check_guard confirmed-feed-end $protocol/clients.rs '!call.is_confirmed' 'false'
-check_guard launch-deadline $protocol/aggregation/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard forgotten-ids $protocol/payments/state/holds.rs \
     'self.has_forgotten_ids && ' 'false && '
 check_guard unchanged-retry $protocol/payments/state/holds.rs \

@@ -18,8 +18,7 @@ use kupari_node::clock::Clock;
 use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
-use kupari_protocol::message::AggregationMessage;
-use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
+use kupari_protocol::{Effect, Input, Node, NodeOptions};
 use kupari_sim::{Behavior, is_censored};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{LedgerView, ObservedView};
@@ -115,13 +114,7 @@ impl Member {
             _ => return Ok(()),
         };
         self.attacker.observe_message(&mut self.links, from, &message);
-        if message == PeerMessage::Aggregation(AggregationMessage::Probe) {
-            // Payers keep choosing an aggregator that claims to serve.
-            self.links.send_unchanged(
-                [from],
-                &PeerMessage::Aggregation(AggregationMessage::ProbeReply { is_serving: true }),
-            );
-        } else if self.cores.is_empty() {
+        if self.cores.is_empty() {
             self.links.log.record_attack(Behavior::Silence);
         } else if self.links.has_behavior(Behavior::Censor) && is_censored(from, &message) {
             self.links.log.record_attack(Behavior::Censor);

@@ -277,13 +277,13 @@ async fn record_messages(
     answers: mpsc::Sender<(AccountId, PeerMessage)>,
     seen_batches: SeenBatches,
 ) {
-    use AggregationMessage::{Bundle, Endorse, ProbeReply, Refuse, Submit};
+    use AggregationMessage::{Bundle, Endorse, LinkReportAck, Refuse, Submit};
     while !inbox.is_closed() {
         let Ok((sender, PeerMessage::Aggregation(message))) = inbox.recv().await else { continue };
         match message {
             Submit(batch) => keep_batches(&seen_batches, &[batch]),
             Bundle(bundle) => keep_batches(&seen_batches, &bundle.batches),
-            Endorse { .. } | Refuse { .. } | ProbeReply { .. } => {
+            Endorse { .. } | Refuse { .. } | LinkReportAck(_) => {
                 // The queue is full only if nobody reads it.
                 let _ = answers.try_send((sender, message.into()));
             }

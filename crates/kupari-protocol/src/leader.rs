@@ -38,7 +38,7 @@ use crate::failover::SessionTag;
 use crate::feed::Feed;
 use crate::feed::stalls::FeedStalls;
 use crate::history::HistoryEntry;
-use crate::message::{AggregationMessage, Bundle};
+use crate::message::Bundle;
 use crate::migration::failed_ids::FailedIdImporter;
 use crate::migration::feed_correction::FeedCorrector;
 use crate::node_io::Origin;
@@ -272,9 +272,6 @@ impl Leader {
 
         let step = &mut self.step;
         self.catch_up.lock_recovery.take_if(|recovery| recovery.advance(step, &mut self.chain));
-        if self.catch_up.lock_recovery.is_none() {
-            self.aggregation.ranking.advance(step, &self.aggregation.pacemaker);
-        }
         self.aggregation.advance_rounds(step, &mut self.chain);
         // The backfill takes the gaps of the inboxes in this step.
         self.feed.importer.advance(step, committed, &mut self.feed.inboxes)?;
@@ -307,7 +304,9 @@ impl Leader {
         self.catch_up.abstainer.advance(step);
         sample_named_blocks(step, &mut self.chain);
         query_bounds(step, &mut self.chain);
-        self.aggregation.lock_completer.advance(step, &self.aggregation.ranking);
+        let Aggregation { lock_completer, ranking, aggregator, .. } = &mut self.aggregation;
+        lock_completer.advance(step, ranking, aggregator);
+        aggregator.request_solo_round(step, self.payer.submitter.take_solo_batches());
         self.catch_up.cut_sync.advance(
             step,
             &mut self.chain,
@@ -335,16 +334,10 @@ impl Leader {
         for released in actions {
             match released {
                 Released::Endorsement { aggregator, root, shares } => {
-                    for (epoch, endorsement) in shares {
-                        step.send(
-                            aggregator,
-                            AggregationMessage::Endorse { root, epoch, endorsement },
-                        );
-                    }
+                    self.aggregation.send_shares(step, aggregator, root, &shares);
                 }
                 Released::Header(signed) => self.payer.handle_signed(
                     step,
-                    &self.aggregation.pacemaker,
                     &mut self.payments.batch_builder,
                     &self.aggregation.ranking,
                     signed,

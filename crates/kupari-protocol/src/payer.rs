@@ -66,7 +66,6 @@ impl Payer {
     pub fn handle_signed(
         &mut self,
         step: &mut Step,
-        pacemaker: &Pacemaker,
         batch_builder: &mut BatchBuilder,
         ranking: &Ranking,
         signed: SignedHeader,
@@ -78,7 +77,7 @@ impl Payer {
         let (list, remittances) = batch_builder.take_parts(pending);
         let index = signed.header.index;
         self.signing.take_if(|header| *header == signed.header);
-        self.submitter.submit_batch(step, pacemaker, ranking, Arc::new(Batch::new(signed, list)));
+        self.submitter.submit_batch(step, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
             if step.membership.registry.contains(payee) {
                 step.send(payee, FeedMessage::Remittances { index, proof });
@@ -104,12 +103,11 @@ impl Payer {
             self.lock_outstanding_batches(step);
         }
         if self.signing.is_none() && self.submitter.get_batches().is_empty() {
-            self.resume_chain(step, pacemaker, ranking);
+            self.resume_chain(step, ranking);
         }
         if self.signing.is_none() && self.has_room(step, chain, pacemaker) {
             self.extend_chain(step, chain, pacemaker, batch_builder);
         }
-        self.submitter.finish_step();
         if !is_account_active(step) {
             self.refuse_queue(step, chain, batch_builder);
         }
@@ -140,7 +138,7 @@ impl Payer {
     }
 
     /// Sends the locked or pending headers that this leader has not built.
-    fn resume_chain(&mut self, step: &mut Step, pacemaker: &Pacemaker, ranking: &Ranking) {
+    fn resume_chain(&mut self, step: &mut Step, ranking: &Ranking) {
         let state = step.state();
         let locks = &state.get_locked_chain(step.member).batches;
         let common_count = state.count_locked_pending_batches();
@@ -154,7 +152,7 @@ impl Payer {
         }
         self.session = Session::default();
         for lock in locks {
-            self.submitter.submit_batch(step, pacemaker, ranking, lock);
+            self.submitter.submit_batch(step, ranking, lock);
         }
     }
 

@@ -25,8 +25,8 @@ pub struct Tuning {
     pub max_queued_payments: usize,
     /// How long an accepted payment may wait to share a disk sync with other records.
     pub accept_delay_ms: u64,
-    /// The least time between an aggregator's bundles, per member of the committee, unless two
-    /// rounds take less. Each bundle costs every member a signature, a pairing check and two syncs.
+    /// The least time between an aggregator's bundles under load, per member of the committee. Each
+    /// bundle costs every member a signature, a pairing check and two syncs.
     pub bundle_interval_us_per_member: u64,
     /// The most that an aggregator sends for one bundle without relays: 72 ms at 100 Mbit/s.
     pub max_direct_bytes: usize,
@@ -56,10 +56,10 @@ impl Default for Tuning {
             feed_checkpoint_bytes: 256 << 10,
             recent_bytes: 4 << 20,
             max_batch_payments: MAX_BATCH_PAYMENTS / 8,
-            max_pending_batches: 1,
+            max_pending_batches: kupari_types::MAX_LOCKED_HEADERS,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
-            bundle_interval_us_per_member: 667,
+            bundle_interval_us_per_member: 333,
             max_direct_bytes: 900_000,
             rotation_ms: 10_000,
             min_hedge_ms: 400,

@@ -30,7 +30,7 @@ use crate::simulation::Simulation;
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum Behavior {
-    /// Sends nothing but replies to probes, so that payers keep choosing it.
+    /// Stays connected and sends nothing, so that payers keep choosing it.
     Silence,
     /// Runs two independent nodes under one key, each connected to half of the members.
     Twins,

@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::MissingRange;
-use kupari_protocol::message::AggregationMessage;
+use kupari_protocol::message::{AggregationMessage, Objection};
 use kupari_types::ledger::LedgerView;
 use kupari_types::{
     AccountId, Certificate, Cut, Digest, Epoch, Generation, Header, MemberSet, Membership,
+    MerkleTree,
 };
 
 pub(crate) use self::chains::Chains;
@@ -117,6 +118,9 @@ impl Checker {
     }
 
     pub fn observe_message(&mut self, message: &PeerMessage) {
+        if let PeerMessage::Aggregation(AggregationMessage::Reduce { root, omitted }) = message {
+            return self.observe_reduction(root, omitted);
+        }
         let (PeerMessage::Aggregation(AggregationMessage::Bundle(bundle))
         | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle))) = message
         else {
@@ -149,6 +153,15 @@ impl Checker {
                 self.add_proposal(proposal.root, epoch, &proposal.headers);
             }
         }
+    }
+
+    fn observe_reduction(&mut self, root: &Digest, omitted: &[Objection]) {
+        let message = Certificate::get_endorsed_message(&self.membership, root);
+        let Some(whole) = self.proposals.get(&message) else { return };
+        let mut headers = whole.headers.clone();
+        headers.retain(|(header, _)| omitted.iter().all(|it| it.payer != header.payer));
+        let root = MerkleTree::compute_root(headers.iter().map(|&(_, digest)| digest));
+        (0..=self.membership.epoch()).for_each(|epoch| self.add_proposal(root, epoch, &headers));
     }
 
     /// Records that the honest `endorser` signed `message`, and returns the endorsed headers.

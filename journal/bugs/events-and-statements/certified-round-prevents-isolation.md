@@ -11,4 +11,4 @@ would not do, because a Byzantine batch can also be alone in a shared round.
 
 **Cost.** One digest per payer.
 
-**Tests.** `certified_round_between_two_failed_rounds_does_not_prevent_isolation`, and `known/repro_certified_round_prevents_isolation.py`.
+**Tests.** Reductions have replaced the isolated rounds and the count of failed rounds. See `batch_that_one_needed_member_cannot_endorse_is_omitted`.

@@ -201,7 +201,7 @@ impl Attacker {
         let member_count = self.ranking.len();
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
-        let request = match links.rng.random_range(0..5) {
+        let request = match links.rng.random_range(0..4) {
             0 => PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
                 view_height: Some(0),
                 indexes: vec![0; member_count],
@@ -213,10 +213,10 @@ impl Attacker {
                 failure_end: Default::default(),
             }),
             2 => PeerMessage::Feed(FeedMessage::ReceiptQuery(query)),
-            3 => PeerMessage::Aggregation(AggregationMessage::Probe),
-            _ => batch.map_or(PeerMessage::Aggregation(AggregationMessage::Probe), |batch| {
+            _ => {
+                let Some(batch) = batch else { return };
                 AggregationMessage::Submit(batch).into()
-            }),
+            }
         };
         let turn = (now.unix_ms / Tuning::default().rotation_ms) as usize % member_count;
         let aggregators = self.ranking.iter().copied().cycle().skip(turn);

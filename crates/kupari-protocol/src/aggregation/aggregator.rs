@@ -1,39 +1,48 @@
 //! Bundles submitted batches and collects their endorsements.
 //!
 //! Nobody trusts an aggregator: endorsers check everything again. Every member runs this role all
-//! the time, and a payer that collects its own quorum simply submits to itself.
+//! the time.
+//!
+//! # Why a payer cannot spoil the others' bundle
+//!
+//! While f members endorse nothing, two honest objections fail a bundle. The objectors lock the other
+//! payers' batches, and the aggregator asks for an endorsement of the bundle without the payers that
+//! they name. Such a reduction adds no batch, so no further payer can spoil it. An omitted payer is
+//! excluded from later bundles, and collects its own quorum in a bundle that has nobody else's batch.
 
 mod round;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod ticker;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{
-    AccountId, Batch, Certificate, Digest, Epoch, FairShare, MemberSet, ShareLimits,
-};
+use kupari_types::{AccountId, Batch, Digest, Epoch, Header, MemberSet, ShareLimits};
 
-use self::round::BundleRound;
+use self::round::{BundleRound, Origin};
 use self::suspects::Suspects;
+use self::ticker::Ticker;
+use super::collector::select_collectors;
+use super::endorser::MAX_REDUCTION_COUNT;
 use super::queue::SubmissionQueue;
 use super::ranking::Ranking;
 use super::relay::Relay;
 use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
-use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
-use crate::chain::pacemaker::Pacemaker;
-use crate::chain::rules::{Validation, validate_batch};
+use crate::chain::pacemaker::{PLAN_LIFETIME_MS, Pacemaker};
+use crate::chain::rules::{Validation, validate_batch, validate_chain};
 use crate::chain::verified::VerifiedCertificate;
-use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
+use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
+use crate::safety::iter_chains;
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payees};
 
-/// Rounds stay open after a later one starts, because late endorsements can still complete them.
-const MAX_OPEN_ROUNDS: usize = 4;
+/// Late rounds stay open, because late endorsements can still complete them.
+const MAX_LATE_ROUND_COUNT: usize = 8;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -48,52 +57,43 @@ pub(crate) struct Aggregator {
     /// The submissions of this step, with their senders.
     unverified: Vec<(AccountId, Arc<Batch>)>,
     queue: SubmissionQueue,
-    /// The waiting batches that came from their payers, and have not been passed to another aggregator.
-    unforwarded: BTreeSet<Digest>,
-    /// The chain version at which every queued batch was found to be behind.
-    stalled_at_version: Option<u64>,
+    /// By payer, the index of the latest batch that it has queued in this step.
+    unanswered: BTreeMap<AccountId, u64>,
+    /// Chains that each get a bundle of their own, two per timeout.
+    solo_chains: Vec<Vec<Arc<Batch>>>,
+    /// Oldest first.
     rounds: Vec<BundleRound>,
-    /// Each stays until the member's copy of its broadcast arrives, in the next step.
-    own_certificates: Vec<VerifiedCertificate>,
-    isolated_until_ms: Vec<u64>,
     suspects: Suspects,
-    /// The shared rounds that were late since any round was certified.
-    failed_round_count: u64,
-    /// By payer, its latest batch in a late round. Certificates of other batches do not reset this.
-    late_batch_digests: Vec<Option<Digest>>,
-    /// A batch of this member that is bundled apart, so that no other member's claim can hold it up.
-    isolated_own_digest: Option<Digest>,
-    /// By payer.
-    bundle_bytes: FairShare,
-    next_bundle_ms: u64,
-    next_isolated_bundle_ms: u64,
-    last_arrival_ms: u64,
-    /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
-    /// cannot keep postponing the bundle.
-    launch_deadline_ms: Option<u64>,
+    ticker: Ticker,
+    next_solo_bundle_ms: u64,
+    next_collectors_ms: u64,
+    has_collectors: bool,
 }
 
 impl Aggregator {
     pub fn new(step: &Step) -> Self {
-        let member_count = step.membership.registry.account_count();
         Self {
             unverified: Vec::new(),
-            queue: SubmissionQueue::default(),
-            unforwarded: BTreeSet::new(),
-            stalled_at_version: None,
+            queue: SubmissionQueue::new(step.membership.registry.account_count()),
+            unanswered: BTreeMap::new(),
+            solo_chains: Vec::new(),
             rounds: Vec::new(),
-            own_certificates: Vec::new(),
-            isolated_until_ms: vec![0; member_count],
             suspects: Suspects::default(),
-            failed_round_count: 0,
-            late_batch_digests: vec![None; member_count],
-            isolated_own_digest: None,
-            bundle_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
-            next_bundle_ms: 0,
-            next_isolated_bundle_ms: 0,
-            last_arrival_ms: 0,
-            launch_deadline_ms: None,
+            ticker: Ticker::default(),
+            next_solo_bundle_ms: 0,
+            next_collectors_ms: 0,
+            has_collectors: false,
         }
+    }
+
+    /// Collects a quorum for one payer's `batches` alone, so that no other payer and no false objection
+    /// can hold them up. Their signatures must be valid.
+    pub fn request_solo_round(&mut self, step: &mut Step, batches: Vec<Arc<Batch>>) {
+        let Some(payer) = batches.first().map(|batch| batch.header().payer) else { return };
+        self.solo_chains.retain(|queued| queued[0].header().payer != payer);
+        let position = if payer == step.member { 0 } else { self.solo_chains.len() };
+        self.solo_chains.insert(position, batches);
+        step.wake_at(0);
     }
 
     pub fn handle_submit(
@@ -118,7 +118,7 @@ impl Aggregator {
             step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
-        if !self.queue.is_waiting(&batch) {
+        if !self.queue.contains(&batch) {
             self.unverified.push((from, batch));
         }
         if self.unverified.len() >= MAX_UNVERIFIED_COUNT {
@@ -144,29 +144,17 @@ impl Aggregator {
                 continue;
             }
             if are_all_valid || batch.signed().verify(&step.membership) {
-                self.enqueue_batch(step, chain, from, batch);
+                let Header { payer, index, .. } = *batch.header();
+                if self.queue.insert_batch(step, chain, from, batch) && from == payer {
+                    self.unanswered.insert(payer, index);
+                }
             } else {
                 step.ban(from, "invalid payer signature");
             }
         }
     }
 
-    fn enqueue_batch(
-        &mut self,
-        step: &mut Step,
-        chain: &mut Chain,
-        from: AccountId,
-        batch: Arc<Batch>,
-    ) {
-        let own_digest = (from == batch.header().payer).then_some(*batch.digest());
-        if !self.queue.insert_batch(step, chain, from, batch) {
-            return;
-        }
-        self.unforwarded.extend(own_digest);
-        self.last_arrival_ms = step.now_ms();
-        self.stalled_at_version = None;
-    }
-
+    /// Returns whether `root` is that of an open round.
     pub fn handle_endorsement(
         &mut self,
         step: &Step,
@@ -174,17 +162,15 @@ impl Aggregator {
         root: &Digest,
         epoch: Epoch,
         endorsement: Endorsement,
-    ) {
-        if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
-            round.shares.add(&step.membership, from, epoch, endorsement);
-        }
+    ) -> bool {
+        let round = self.rounds.iter_mut().find(|round| round.root == *root);
+        round.map(|round| round.shares.add(&step.membership, from, epoch, endorsement)).is_some()
     }
 
     pub fn handle_refusal(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        pacemaker: &Pacemaker,
         from: AccountId,
         root: &Digest,
         objections: Vec<Objection>,
@@ -192,15 +178,7 @@ impl Aggregator {
         let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) else {
             return Ok(());
         };
-        round.handle_refusal(step, chain, pacemaker, from, objections, &mut self.isolated_until_ms)
-    }
-
-    /// Returns the verified form of `certificate`, if this aggregator has created it.
-    pub fn take_certificate(
-        &mut self,
-        certificate: &Arc<Certificate>,
-    ) -> Option<VerifiedCertificate> {
-        self.own_certificates.extract_if(.., |own| **own == *certificate).next()
+        round.handle_refusal(step, chain, from, objections)
     }
 
     pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &MemberSet) {
@@ -216,70 +194,57 @@ impl Aggregator {
         chain: &mut Chain,
         pacemaker: &Pacemaker,
         ranking: &Ranking,
-        relay: &Relay,
     ) -> Vec<Arc<Bundle>> {
-        self.collect_shares(step, ranking, relay);
         self.verify_submissions(step, chain);
-        self.expire_rounds(step, pacemaker, relay);
-        self.launch_deadline_ms.take_if(|_| self.queue.is_empty());
-        if self.unforwarded.len() > MAX_BUNDLE_BATCHES {
-            let waiting = self.queue.iter_waiting().map(|(batch, _)| *batch.digest());
-            self.unforwarded = waiting.filter(|digest| self.unforwarded.contains(digest)).collect();
+        for index in 0..self.rounds.len() {
+            self.advance_round(step, pacemaker, index);
         }
-        if !self.queue.is_empty()
-            && self.stalled_at_version != Some(step.chain_version())
-            && chain.get_endorsement_blocker(step).is_none()
-            && !step.is_backlogged()
-            // The member's own certificate is not applied yet.
-            && step.loopback.is_empty()
-            && !self.defer_to_selected(step, chain, pacemaker, ranking)
+        let late_count = self.rounds.iter().filter(|round| round.deadline_ms.is_none()).count();
+        let excess_count = late_count.saturating_sub(MAX_LATE_ROUND_COUNT);
+        self.rounds.extract_if(.., |round| round.deadline_ms.is_none()).take(excess_count).count();
+        if self.queue.is_empty() {
+            self.ticker.cancel_tick();
+        } else {
+            let is_idle = self.rounds.iter().all(|round| round.deadline_ms.is_none());
+            self.ticker.schedule_tick(
+                step,
+                pacemaker,
+                ranking,
+                is_idle,
+                !self.unanswered.is_empty(),
+            );
+        }
+        // Without an answer, payers leave an aggregator that cannot bundle sooner.
+        let is_blocked = chain.get_endorsement_blocker(step).is_some();
+        for (payer, index) in
+            std::mem::take(&mut self.unanswered).into_iter().filter(|_| !is_blocked)
         {
-            let bundles = [
-                self.start_shared_round(step, chain, pacemaker),
-                self.start_isolated_round(step, chain, pacemaker),
-            ];
-            return bundles.into_iter().flatten().collect();
+            let report = self.ticker.create_report(step.now_ms());
+            step.send(payer, AggregationMessage::Queued { index, report });
         }
-        Vec::new()
+        // The member's own certificate or bundle may still be in the loopback.
+        let is_unsettled = |message: &PeerMessage| {
+            !matches!(message, PeerMessage::Aggregation(AggregationMessage::Queued { .. }))
+        };
+        if is_blocked || step.is_backlogged() || step.loopback.iter().any(is_unsettled) {
+            return Vec::new();
+        }
+        let shared = self.take_shared_batches(step, chain, pacemaker, ranking);
+        let chains = [shared, self.take_solo_batches(step, chain, pacemaker)];
+        let bundles = chains.into_iter().filter(|batches| !batches.is_empty());
+        let bundles = Vec::from_iter(bundles.map(|batches| Arc::new(Bundle { batches })));
+        bundles.iter().for_each(|bundle| self.start_round(step, pacemaker, bundle.clone(), None));
+        bundles
     }
 
-    /// While another aggregator is busy, passes the queued batches to it and gives it one timeout
-    /// to include them. Returns whether that time is still running.
-    ///
-    /// A bundle for a few late payers would cost every member as many syncs as the full one, slow
-    /// that one down, and so make more payers late. A censored payer loses only the timeout.
-    fn defer_to_selected(
+    /// Returns the certificates that it has formed and sent.
+    pub fn collect_shares(
         &mut self,
         step: &mut Step,
-        chain: &Chain,
-        pacemaker: &Pacemaker,
         ranking: &Ranking,
-    ) -> bool {
-        let selected = ranking.select_aggregator(step);
-        // Payers may have left the first choice without this member having to time out on it.
-        let target = ranking.find_busy_aggregator(step).unwrap_or(selected);
-        if [selected, target].contains(&step.member)
-            || step.poll_deadline(pacemaker.get_busy_until_ms())
-        {
-            return false;
-        }
-        // A batch that is ahead of the cut is unchecked, and could get this member banned.
-        if !self.unforwarded.is_empty() {
-            for ready in self.queue.list_ready_chains(step, chain) {
-                for batch in ready.batches {
-                    if self.unforwarded.remove(batch.digest()) {
-                        step.send(target, AggregationMessage::Submit(batch));
-                    }
-                }
-            }
-        }
-        let waiting = self.queue.iter_waiting().filter(|(batch, _)| !step.is_applied(batch));
-        let oldest_ms = waiting.map(|(_, received_ms)| received_ms).min();
-        oldest_ms.is_none_or(|time_ms| !step.poll_deadline(time_ms + pacemaker.get_timeout_ms()))
-    }
-
-    fn collect_shares(&mut self, step: &mut Step, ranking: &Ranking, relay: &Relay) {
-        let mut index = 0;
+        relay: &Relay,
+    ) -> Vec<VerifiedCertificate> {
+        let (mut certificates, mut index) = (Vec::new(), 0);
         while let Some(round) = self.rounds.get_mut(index) {
             index += 1;
             match round.shares.check_shares(&step.membership, &round.root, |signer| {
@@ -292,13 +257,12 @@ impl Aggregator {
                     index -= 1;
                     let round = self.rounds.remove(index);
                     self.suspects.release_payers(&round.suspected_payers);
-                    self.failed_round_count = 0;
                     tracing::debug!(
                         batch_count = round.bundle.batches.len(),
                         duration_ms = step.now_ms() - round.started_ms,
                         "certified a bundle"
                     );
-                    self.own_certificates.push(certificate.clone());
+                    certificates.push(certificate.clone());
                     let (certificate, time_ms) =
                         (certificate.into_inner(), ranking.get_time_ms(step));
                     step.broadcast(AggregationMessage::Certificate { certificate, time_ms });
@@ -306,174 +270,135 @@ impl Aggregator {
             }
             step.wake_at(0);
         }
+        certificates
     }
 
-    /// Lets the next bundle go ahead of rounds that are late. If a payer has been isolated, the
-    /// batches are bundled again at once. Otherwise they come back if their payers retry here.
-    fn expire_rounds(&mut self, step: &mut Step, pacemaker: &Pacemaker, relay: &Relay) {
-        for round in &mut self.rounds {
-            if round.blocks_until_ms.take_if(|until_ms| step.poll_deadline(*until_ms)).is_none() {
-                continue;
-            }
-            tracing::debug!(
-                batch_count = round.bundle.batches.len(),
-                is_refused = round.is_refused,
-                "a round is late"
-            );
-            self.stalled_at_version = None;
-            self.failed_round_count += 1;
-            // One slow round must not let members that never endorse have payers isolated.
-            let mut is_repeated = self.failed_round_count > 1;
-            for batch in round.bundle.iter_chains().map(|batches| &batches[0]) {
-                let late_digest = &mut self.late_batch_digests[batch.header().payer.index()];
-                is_repeated |= late_digest.replace(*batch.digest()) == Some(*batch.digest());
-            }
-            let objections = round
-                .iter_objections()
-                .filter(|&(member, _)| is_repeated || relay.is_recent_signer(member));
+    /// Reduces the round at `index` if objections block it: at once if they have proof, and otherwise
+    /// once the slower members have had their time.
+    fn advance_round(&mut self, step: &mut Step, pacemaker: &Pacemaker, index: usize) {
+        let round = &mut self.rounds[index];
+        let Some(mut deadline_ms) = round.deadline_ms else { return };
+        let is_blocked = round.is_blocked_by_objections(step);
+        if is_blocked {
+            deadline_ms = deadline_ms.min(step.now_ms() + pacemaker.get_round_ms());
+        }
+        let is_late = step.poll_deadline(deadline_ms);
+        if !is_late && (!is_blocked || round.proven_payers.is_empty()) {
+            round.deadline_ms = Some(deadline_ms);
+            return;
+        }
+        round.deadline_ms = None;
+        tracing::debug!(is_late, is_blocked, "a round has failed");
+        let mut omitted = round.proven_payers.clone();
+        // A batch that another aggregator has certified says nothing against its payer.
+        let is_pending = |payer: &AccountId| {
+            round.bundle.find_batch(*payer).is_some_and(|batch| !step.is_applied(batch))
+        };
+        let unendorsable = omitted.iter().filter(|(_, proof)| proof.is_none());
+        let unendorsable = unendorsable.map(|(&payer, _)| payer).filter(is_pending).collect();
+        self.suspects.exclude_payers(step, pacemaker, &unendorsable);
+        if is_late && is_blocked {
+            let objections = round.iter_objections().collect();
             round.suspected_payers =
-                self.suspects.isolate_payers(step, pacemaker, objections.collect());
-            let mut own_batches = round.bundle.find_chain(step.member);
-            if !is_repeated || own_batches.len() == round.bundle.batches.len() {
-                own_batches = &[];
-            }
-            self.isolated_own_digest =
-                own_batches.first().map(|batch| *batch.digest()).or(self.isolated_own_digest);
-            self.queue.requeue_batches(
-                match round.is_refused || !round.suspected_payers.is_empty() {
-                    true => &round.bundle.batches,
-                    false => own_batches,
-                },
-            );
-            self.queue.forget_sent(&round.bundle.batches);
+                self.suspects.exclude_named_payers(step, pacemaker, objections);
+            round.suspected_payers.iter().for_each(|payer| _ = omitted.entry(payer).or_default());
         }
-    }
-
-    fn start_shared_round(
-        &mut self,
-        step: &mut Step,
-        chain: &Chain,
-        pacemaker: &Pacemaker,
-    ) -> Option<Arc<Bundle>> {
-        if self.rounds.iter().any(|round| round.blocks_until_ms.is_some()) {
-            return None;
-        }
-        let launch_ms =
-            pacemaker.get_launch_time_ms(self.queue.iter_waiting().count(), self.last_arrival_ms);
-        let deadline_ms =
-            *self.launch_deadline_ms.get_or_insert(pacemaker.get_launch_deadline_ms());
-        if !step.poll_deadline(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
-            return None;
-        }
-        self.launch_deadline_ms = None;
-        let batches = self.take_batches(step, chain, pacemaker, false, usize::MAX);
-        if !batches.is_empty() {
-            self.next_bundle_ms = step.now_ms() + pacemaker.get_interval_ms();
-            let blocks_until_ms = step.schedule(pacemaker.get_timeout_ms());
-            return Some(self.start_round(step, batches, Some(blocks_until_ms)));
-        }
-        None
-    }
-
-    /// Returns whether the queued `batch` is bundled apart.
-    fn is_isolated(&self, step: &Step, chain: &Chain, batch: &Batch) -> bool {
-        let payer = batch.header().payer;
-        // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
-        step.now_ms() < self.isolated_until_ms[payer.index()]
-            || self.suspects.is_isolated(payer, step.now_ms())
-            || self.isolated_own_digest == Some(*batch.digest())
-            || step.state().has_evidence_against(payer)
-            || chain.conflicts.is_suspect(batch.header(), step.now_ms())
-    }
-
-    fn start_isolated_round(
-        &mut self,
-        step: &mut Step,
-        chain: &Chain,
-        pacemaker: &Pacemaker,
-    ) -> Option<Arc<Bundle>> {
-        if self.queue.iter_waiting().any(|(batch, _)| self.is_isolated(step, chain, batch))
-            && step.poll_deadline(self.next_isolated_bundle_ms)
+        let (bundle, omitted_payers) = (round.bundle.clone(), omitted.keys().copied().collect());
+        let reduced = bundle.omit_payers(&omitted_payers);
+        let mut origin = round.origin.clone();
+        let (is_reduction, is_reducible) = (origin.reduction_count > 0, !omitted.is_empty());
+        // An objector that could not restore the whole bundle cannot reduce it, but takes a new one.
+        if is_late && is_reduction || is_reducible && origin.reduction_count == MAX_REDUCTION_COUNT
         {
-            self.next_isolated_bundle_ms = step.schedule(pacemaker.get_timeout_ms());
-            let batches = self.take_batches(step, chain, pacemaker, true, 1);
-            if !batches.is_empty() {
-                return Some(self.start_round(step, batches, None));
-            }
+            self.queue.requeue_batches(&reduced.batches);
+            step.wake_at(0);
+        } else if is_reducible && !reduced.batches.is_empty() {
+            tracing::debug!(omitted_count = omitted.len(), "reducing a bundle");
+            origin.omitted.append(&mut omitted);
+            origin.reduction_count += 1;
+            let omitted = origin
+                .omitted
+                .iter()
+                .map(|(&payer, proof)| Objection { payer, conflict: proof.clone() });
+            step.broadcast(AggregationMessage::Reduce {
+                root: origin.root,
+                omitted: omitted.collect(),
+            });
+            self.start_round(step, pacemaker, Arc::new(reduced), Some(origin));
+            let is_omitted = |batch: &&Arc<Batch>| omitted_payers.contains(batch.header().payer);
+            return self
+                .queue
+                .forget_sent(&Vec::from_iter(bundle.batches.iter().filter(is_omitted).cloned()));
         }
-        None
+        self.queue.forget_sent(&bundle.batches);
     }
 
-    /// Takes the oldest endorsable batches that fit a bundle and their payers' allowances, and drops
-    /// those that will never be endorsable.
-    fn take_batches(
+    fn take_shared_batches(
         &mut self,
         step: &mut Step,
         chain: &Chain,
         pacemaker: &Pacemaker,
-        is_isolated: bool,
-        limit: usize,
+        ranking: &Ranking,
     ) -> Vec<Arc<Batch>> {
-        let mut ready = self.queue.list_ready_chains(step, chain);
-        if ready.is_empty() {
-            self.stalled_at_version = Some(step.chain_version());
+        if !self.ticker.poll_tick(step) {
+            return Vec::new();
         }
-        ready.retain(|ready| {
-            ready.batches.iter().any(|batch| self.is_isolated(step, chain, batch)) == is_isolated
-        });
-        ready.sort_unstable_by_key(|ready| {
-            let payer = ready.batches[0].header().payer;
-            (is_isolated && payer != step.member, ready.received_ms, payer)
-        });
-        let (mut batches, mut byte_count, mut retry_ms) = (Vec::new(), 0, u64::MAX);
-        for ready in ready {
-            if batches.len() >= limit {
-                break;
-            }
-            for batch in ready.batches {
-                let (payer, batch_bytes) = (batch.header().payer, batch.estimate_size());
-                if batches.len() == MAX_BUNDLE_BATCHES
-                    || byte_count + batch_bytes > MAX_BUNDLE_BYTES
-                {
-                    break;
-                }
-                if !self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64) {
-                    retry_ms =
-                        retry_ms.min(self.bundle_bytes.get_ready_ms(payer, batch_bytes as u64));
-                    break;
-                }
-                byte_count += batch_bytes;
-                batches.push(batch);
+        let is_excluded = |payer| {
+            self.suspects.is_excluded(payer, step.now_ms())
+                || chain.has_conflicting_headers(step, payer)
+        };
+        let batches = self.queue.take_batches(step, chain, is_excluded);
+        let payer_count = iter_chains(&batches).count();
+        self.ticker.finish_tick(step, pacemaker, payer_count);
+        if payer_count > 0
+            && self.next_collectors_ms <= step.now_ms()
+            && ranking.is_likely_primary(step, step.member)
+        {
+            self.next_collectors_ms = step.now_ms() + 3 * PLAN_LIFETIME_MS;
+            let collectors = select_collectors(step, &ranking.topology);
+            if std::mem::replace(&mut self.has_collectors, collectors[0].is_some())
+                || self.has_collectors
+            {
+                step.broadcast(AggregationMessage::Collectors(collectors));
             }
         }
-        self.queue.mark_sent(step, &batches);
-        if batches.is_empty() && !is_isolated && retry_ms != u64::MAX {
-            // Otherwise every step would validate the waiting batches again.
-            let delay_ms = (retry_ms - step.now_ms()).min(pacemaker.get_interval_ms());
-            self.next_bundle_ms = step.schedule(delay_ms.max(1));
-        }
-        batches.sort_by_key(|batch| batch.header().payer);
         batches
+    }
+
+    fn take_solo_batches(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+    ) -> Vec<Arc<Batch>> {
+        while !self.solo_chains.is_empty() && step.poll_deadline(self.next_solo_bundle_ms) {
+            let mut batches = self.solo_chains.remove(0);
+            batches.retain(|batch| !step.is_applied(batch));
+            batches.truncate(validate_chain(step, chain, &batches).valid_count);
+            if !batches.is_empty() {
+                self.next_solo_bundle_ms = step.schedule(pacemaker.get_timeout_ms() / 2);
+                return batches;
+            }
+        }
+        Vec::new()
     }
 
     fn start_round(
         &mut self,
         step: &mut Step,
-        batches: Vec<Arc<Batch>>,
-        blocks_until_ms: Option<u64>,
-    ) -> Arc<Bundle> {
-        let bundle = Arc::new(Bundle { batches });
-        let root = bundle.build_tree().root();
+        pacemaker: &Pacemaker,
+        bundle: Arc<Bundle>,
+        origin: Option<Origin>,
+    ) {
+        let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
+        let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
         // A repeated bundle keeps the shares that it has.
-        let earlier = self.rounds.extract_if(.., |round| round.root == root).next();
-        if self.rounds.len() == MAX_OPEN_ROUNDS {
-            self.rounds.extract_if(.., |round| round.blocks_until_ms.is_none()).next();
+        if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {
+            round.shares = std::mem::take(&mut earlier.shares);
+            round.suspected_payers = std::mem::take(&mut earlier.suspected_payers);
+            *earlier = round;
+        } else {
+            self.rounds.push(round);
         }
-        let (shares, suspected_payers) =
-            earlier.map(|round| (round.shares, round.suspected_payers)).unwrap_or_default();
-        let mut round = BundleRound::new(step, bundle.clone(), root, blocks_until_ms, shares);
-        round.suspected_payers = suspected_payers;
-        self.rounds.push(round);
-        bundle
     }
 }

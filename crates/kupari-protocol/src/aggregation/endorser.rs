@@ -1,71 +1,60 @@
 //! Holds other members' bundles, endorses them in a fair order, and applies their certificates.
 
+mod held;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, Certificate, Digest, FairShare, MerkleTree, Usage};
+use kupari_types::{AccountId, Certificate, Digest, FairShare, Usage};
 
+use self::held::HeldBundle;
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_bundle};
-use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
+use crate::chain::fetch_queue::FetchReason;
 use crate::chain::pacemaker::Pacemaker;
-use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::chain::verified::{VerifiedCertificate, verify_certificate};
-use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
-use crate::safety::{are_ordered_chains, iter_chains};
+use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection};
+use crate::safety::are_ordered_chains;
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payees};
+use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
 
-const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
+/// The bundles and reductions that are held for an expected aggregator, and for any other.
+const MAX_EXPECTED_BUNDLE_COUNT: usize = 32;
+const MAX_UNEXPECTED_BUNDLE_COUNT: usize = 3;
+/// The reductions of one bundle. Each costs every member a signature.
+pub(super) const MAX_REDUCTION_COUNT: usize = 4;
 const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
 const BUNDLE_LIFETIME_MS: u64 = 20_000;
 /// A bundle that is ahead of the cut often follows a certificate that is still in transit.
 pub(crate) const FETCH_GRACE_MS: u64 = 20;
-const FETCH_RETRY_MS: u64 = 1_000;
 /// Waiting this long gives a bundle the priority of one more new batch. The time is multiplied by the
 /// number of bundles that its aggregator has sent lately.
 const AGING_MS_PER_BATCH: u64 = 10;
 
-enum Progress {
-    /// The cut has reached the first `reached_count` batches. If it lacks what the next one needs
-    /// at `fetch_ms`, the aggregator is asked for its cut.
-    Waiting {
-        reached_count: usize,
-        fetch_ms: u64,
-    },
-    Answered,
-}
-
-impl Progress {
-    fn start_waiting(step: &Step) -> Self {
-        Self::Waiting { reached_count: 0, fetch_ms: step.now_ms() + FETCH_GRACE_MS }
-    }
-}
-
-struct HeldBundle {
-    aggregator: AccountId,
-    bundle: Arc<Bundle>,
-    tree: MerkleTree,
-    byte_count: usize,
-    received_ms: u64,
-    progress: Progress,
-    /// When the aggregator is told which batches are still ahead of the cut. `None` afterwards.
-    deferral_ms: Option<u64>,
-}
-
 /// A bundle with a verified certificate, after the cut has taken what it can.
 pub(crate) struct CertifiedBundle {
+    pub aggregator: AccountId,
     pub bundle: Arc<Bundle>,
     pub received_ms: u64,
     pub certificate: VerifiedCertificate,
     pub change: CutChange,
 }
 
+/// A `Reduce` message, which may have overtaken the shards of its bundle.
+struct Reduction {
+    aggregator: AccountId,
+    root: Digest,
+    omitted: Vec<Objection>,
+    received_ms: u64,
+}
+
 pub(crate) struct Endorser {
     /// Oldest first.
     bundles: Vec<HeldBundle>,
+    /// Oldest first.
+    reductions: Vec<Reduction>,
     /// By aggregator: when its next bundle may be examined.
     next_turn_ms: Vec<u64>,
     /// The same, shared by all aggregators that the ranking does not expect.
@@ -79,6 +68,7 @@ impl Endorser {
     pub fn new(member_count: usize) -> Self {
         Self {
             bundles: Vec::new(),
+            reductions: Vec::new(),
             next_turn_ms: vec![0; member_count],
             next_unexpected_turn_ms: 0,
             unexpected_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
@@ -104,26 +94,64 @@ impl Endorser {
         }
         batches.iter().try_for_each(|batch| check_payees(batch))?;
         self.received_counts.add_units(step.now_ms(), aggregator, 1);
-        let tree = bundle.build_tree();
-        self.bundles
-            .retain(|held| held.aggregator != aggregator || held.tree.root() != tree.root());
-        self.bundles.push(HeldBundle {
-            aggregator,
-            bundle,
-            tree,
-            byte_count,
-            received_ms,
-            progress: Progress::start_waiting(step),
-            deferral_ms: Some(received_ms + pacemaker.get_deferral_delay_ms()),
-        });
-        if self.iter_from(aggregator).count() > MAX_BUNDLES_PER_AGGREGATOR {
+        let deferral_ms = received_ms + pacemaker.get_deferral_delay_ms();
+        self.hold_bundle(HeldBundle::new(step, aggregator, bundle, received_ms, deferral_ms));
+        Ok(())
+    }
+
+    fn hold_bundle(&mut self, new: HeldBundle) {
+        let (aggregator, root) = (new.aggregator, new.tree.root());
+        self.bundles.retain(|held| held.aggregator != aggregator || held.tree.root() != root);
+        self.bundles.push(new);
+        if self.iter_from(aggregator).count() > MAX_EXPECTED_BUNDLE_COUNT {
             self.evict_oldest(aggregator);
         }
+    }
+
+    pub fn handle_reduction(
+        &mut self,
+        step: &Step,
+        aggregator: AccountId,
+        root: Digest,
+        omitted: Vec<Objection>,
+    ) -> Result<(), InvalidData> {
+        check_payer_order(step, omitted.iter().map(|objection| objection.payer))?;
+        let is_own = |reduction: &Reduction| reduction.aggregator == aggregator;
+        if self.reductions.iter().filter(|it| is_own(it)).count() == MAX_REDUCTION_COUNT {
+            self.reductions.extract_if(.., |it| is_own(it)).next();
+        }
+        self.reductions.push(Reduction { aggregator, root, omitted, received_ms: step.now_ms() });
         Ok(())
+    }
+
+    /// Holds the reduced form of each bundle that has both arrived and been reduced.
+    pub fn apply_reductions(&mut self, step: &mut Step, chain: &mut Chain, pacemaker: &Pacemaker) {
+        for reduction in std::mem::take(&mut self.reductions) {
+            let Reduction { aggregator, root, received_ms, .. } = reduction;
+            let is_whole =
+                |it: &&mut HeldBundle| it.aggregator == aggregator && it.tree.root() == root;
+            let Some(whole) = self.bundles.iter_mut().find(is_whole) else {
+                let is_recent = step.now_ms() < received_ms + pacemaker.get_timeout_ms();
+                self.reductions.extend(is_recent.then_some(reduction));
+                continue;
+            };
+            let deferral_ms = step.now_ms() + pacemaker.get_deferral_delay_ms();
+            match whole.reduce(step, chain, &reduction.omitted, deferral_ms) {
+                Ok(reduced) => reduced.into_iter().for_each(|held| self.hold_bundle(held)),
+                Err(InvalidData(reason)) => step.ban(aggregator, reason),
+            }
+        }
     }
 
     /// Evicts bundles of the aggregators that hold much and send often, and of expected ones last.
     fn limit_memory(&mut self, step: &Step, ranking: &Ranking) {
+        let mut counts = BTreeMap::<AccountId, usize>::new();
+        self.bundles.iter().for_each(|held| *counts.entry(held.aggregator).or_default() += 1);
+        for (aggregator, count) in counts {
+            if count > MAX_UNEXPECTED_BUNDLE_COUNT && !ranking.is_expected(step, aggregator) {
+                (MAX_UNEXPECTED_BUNDLE_COUNT..count).for_each(|_| self.evict_oldest(aggregator));
+            }
+        }
         while self.bundles.iter().map(|held| held.byte_count).sum::<usize>() > MAX_HELD_BYTES {
             let mut weights = BTreeMap::<AccountId, u64>::new();
             for held in &self.bundles {
@@ -142,6 +170,14 @@ impl Endorser {
     pub fn awaits_certificate(&self, step: &Step, root: &Digest) -> bool {
         let mut bundles = self.bundles.iter().filter(|held| held.tree.root() == *root);
         bundles.any(|held| !held.bundle.batches.iter().all(|batch| step.is_applied(batch)))
+    }
+
+    pub fn find_examination_time_ms(&self, aggregator: AccountId, root: &Digest) -> Option<u64> {
+        self.iter_from(aggregator).find(|held| held.tree.root() == *root)?.examined_ms
+    }
+
+    pub fn holds_bundle(&self, aggregator: AccountId, root: &Digest) -> bool {
+        self.iter_from(aggregator).any(|held| held.tree.root() == *root)
     }
 
     fn iter_from(&self, aggregator: AccountId) -> impl Iterator<Item = &HeldBundle> {
@@ -167,7 +203,6 @@ impl Endorser {
             held.aggregator == aggregator && held.tree.root() == certificate.root
         };
         let Some(held) = self.bundles.extract_if(.., is_certified).next() else {
-            chain.fetch_queue.push(aggregator, FetchReason::Unknown);
             return Ok(None);
         };
         let is_applied =
@@ -184,6 +219,7 @@ impl Endorser {
             chain.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
         }
         Ok(Some(CertifiedBundle {
+            aggregator,
             bundle: held.bundle,
             received_ms: held.received_ms,
             certificate,
@@ -196,12 +232,12 @@ impl Endorser {
     /// Flooding cannot crowd out real work: each aggregator is paced, all unexpected ones together
     /// are paced like one, and among the due bundles the one with the most new batches goes first.
     /// A payer that collects its own quorum passes those that send bundles all the time.
-    /// Every examination is paced, and none happens while a bundle is ahead of the cut.
+    /// Every examination is paced, and at most one happens while a bundle is ahead of the cut.
     pub fn advance(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
-        pacemaker: &mut Pacemaker,
+        pacemaker: &Pacemaker,
         ranking: &Ranking,
     ) {
         let now_ms = step.now_ms();
@@ -209,6 +245,7 @@ impl Endorser {
             now_ms < held.received_ms + BUNDLE_LIFETIME_MS
                 && !step.peers.is_banned(held.aggregator, now_ms)
         });
+        self.apply_reductions(step, chain, pacemaker);
         self.limit_memory(step, ranking);
         if chain.get_endorsement_blocker(step).is_some()
             || step.is_backlogged()
@@ -220,6 +257,7 @@ impl Endorser {
         for (index, held) in self.bundles.iter_mut().enumerate() {
             let (aggregator, turn_ms) =
                 (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
+            let turn_ms = if held.is_first_reduction { 0 } else { turn_ms };
             if !held.poll_ready(step, chain, ranking) || !step.poll_deadline(turn_ms) {
                 continue;
             }
@@ -243,111 +281,23 @@ impl Endorser {
             return;
         }
         step.wake_at(0);
-        let is_endorsed =
-            held.examine(step, chain, is_expected).unwrap_or_else(|InvalidData(reason)| {
-                step.ban(held.aggregator, reason);
-                false
-            });
+        if let Err(InvalidData(reason)) = held.examine(step, chain, is_expected) {
+            step.ban(held.aggregator, reason);
+        }
         let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;
-        self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
+        self.next_turn_ms[held.aggregator.index()] =
+            if held.aggregator == ranking.select_aggregator(step) {
+                now_ms + pacemaker.get_idle_interval_ms() / 4
+            } else if is_expected && !ranking.is_likely_primary(step, held.aggregator) {
+                // The owner of a slot needs one bundle, and another for stragglers.
+                now_ms + pacemaker.get_slot_ms(0)
+            } else {
+                next_turn_ms
+            };
         if !is_expected {
             self.next_unexpected_turn_ms = next_turn_ms;
             self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
-        if is_endorsed && is_expected {
-            pacemaker.handle_endorsement(now_ms);
-        }
-    }
-}
-
-impl HeldBundle {
-    /// Returns whether the bundle is unanswered and the cut has reached all its batches. If it is
-    /// still ahead, asks its aggregator for the cut that it was checked against.
-    ///
-    /// Each call resumes at the batch that blocked the previous one, so waiting costs constant time
-    /// per call, whatever the size of the bundle and however often the cut changes.
-    fn poll_ready(&mut self, step: &mut Step, chain: &mut Chain, ranking: &Ranking) -> bool {
-        let Progress::Waiting { reached_count, fetch_ms } = &mut self.progress else {
-            return false;
-        };
-        let unreached = iter_chains(&self.bundle.batches[*reached_count..]);
-        let reached = unreached.take_while(|batches| !is_ahead_of_cut(step, chain, batches));
-        *reached_count += reached.map(<[_]>::len).sum::<usize>();
-        if *reached_count == self.bundle.batches.len() {
-            return true;
-        }
-        if self.deferral_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some() {
-            let ahead =
-                self.bundle.iter_chains().filter(|batches| is_ahead_of_cut(step, chain, batches));
-            let payers = ahead.map(|batches| batches[0].header().payer).collect();
-            step.send(
-                self.aggregator,
-                AggregationMessage::Defer { root: self.tree.root(), payers },
-            );
-        }
-        if step.poll_deadline(*fetch_ms) {
-            note_deferred_batch(step, chain, &self.bundle.batches[*reached_count]);
-            // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
-            if ranking.is_expected(step, self.aggregator) {
-                chain.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
-            } else {
-                chain.fetch_queue.push(self.aggregator, FetchReason::Unknown);
-            }
-            *fetch_ms = step.schedule(FETCH_RETRY_MS);
-        }
-        false
-    }
-
-    fn list_heads(&self) -> Vec<(AccountId, u64)> {
-        let headers = self.bundle.iter_chains().filter_map(<[_]>::last).map(|batch| batch.header());
-        headers.map(|header| (header.payer, header.index)).collect()
-    }
-
-    fn count_new_batches(&self, step: &Step) -> u64 {
-        let is_new = |batch: &&Arc<Batch>| {
-            batch.header().index > step.state().get_locked_index(batch.header().payer)
-        };
-        self.bundle.iter_chains().filter_map(<[_]>::last).filter(is_new).count() as u64
-    }
-
-    /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.
-    fn examine(
-        &mut self,
-        step: &mut Step,
-        chain: &mut Chain,
-        is_expected: bool,
-    ) -> Result<bool, InvalidData> {
-        self.progress = Progress::Answered;
-        let batches = &self.bundle.batches;
-        // Anybody can bundle certified batches again. An honest aggregator that does so is only
-        // behind, and their heads tell it that without a signature or a round among the nodes.
-        let is_certified = |batch: &Arc<Batch>| {
-            step.is_applied(batch) && validate_batch(step, chain, batch) == Validation::Known
-        };
-        if !is_expected && batches.iter().all(is_certified) {
-            step.send(self.aggregator, ChainMessage::Announce(self.list_heads()));
-            return Ok(false);
-        }
-        match endorse_bundle(step, chain, self.aggregator, batches) {
-            Ok(()) => return Ok(true),
-            Err(Refusal::InvalidBatch) => return Err(InvalidData("invalid batch in a bundle")),
-            Err(Refusal::InvalidSignature) => {
-                return Err(InvalidData("invalid payer signature in a bundle"));
-            }
-            // A payer's outflow limit or locked chain has changed since the cut reached its batch.
-            Err(Refusal::Behind) => self.progress = Progress::start_waiting(step),
-            Err(Refusal::Objections(refused)) => {
-                let create_objection = |(index, conflict): (usize, Option<_>)| {
-                    let signed = batches[index].signed();
-                    conflict.iter().for_each(|other| chain.check_double_spend(step, other, signed));
-                    Objection { payer: signed.header.payer, conflict }
-                };
-                let objections = refused.into_iter().map(create_objection).collect();
-                let root = self.tree.root();
-                step.send(self.aggregator, AggregationMessage::Refuse { root, objections });
-            }
-        }
-        Ok(false)
     }
 }
 

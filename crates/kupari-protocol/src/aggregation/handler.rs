@@ -1,15 +1,21 @@
 //! Passes each [`AggregationMessage`] to the role that it concerns.
 
-use kupari_types::{AccountId, Certificate};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kupari_types::{AccountId, Certificate, Digest};
 
 use super::Aggregation;
-use super::message::AggregationMessage;
+use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
+use crate::chain::fetch_queue::FetchReason;
 use crate::message::Bundle;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
-use std::sync::Arc;
+
+/// The applied bundles that are remembered, because their aggregator's certificate follows a collector's.
+const MAX_CERTIFIED_ROOT_COUNT: usize = 32;
 
 pub(crate) enum AggregationEvent {
     /// The sender has asked for a copy of this bundle.
@@ -17,14 +23,17 @@ pub(crate) enum AggregationEvent {
     /// A copy that counts as a message from each aggregator that announced it.
     BundleCopy(Arc<Bundle>),
     Certified(CertificateOutcome),
+    /// The sender has queued this member's batch at `index`.
+    Queued {
+        index: u64,
+        report: TickReport,
+    },
 }
 
 /// What the sender's certificate means for the other domains.
 pub(crate) struct CertificateOutcome {
     pub certified: CertifiedBundle,
     pub has_honest_payer: bool,
-    /// Whether the certificate starts a new cycle of the pacemaker.
-    pub sets_pace: bool,
 }
 
 impl Aggregation {
@@ -74,17 +83,31 @@ impl Aggregation {
                 self.link_reporter.handle_ack(step.now_ms(), &self.ranking.topology, from, nonce);
             }
             AggregationMessage::Endorse { root, epoch, endorsement } => {
-                self.aggregator.handle_endorsement(step, from, &root, epoch, endorsement);
+                if !self.aggregator.handle_endorsement(step, from, &root, epoch, endorsement) {
+                    self.collector.handle_endorsement(step, from, root, epoch, endorsement);
+                }
+            }
+            AggregationMessage::Queued { index, report } => {
+                return Ok(Some(AggregationEvent::Queued { index, report }));
+            }
+            AggregationMessage::Collectors(collectors) => {
+                if !collectors.iter().flatten().all(|&it| step.membership.registry.contains(it)) {
+                    return Err(InvalidData("unknown collector"));
+                }
+                self.collector.set_collectors(from, collectors);
+            }
+            AggregationMessage::CollectedCertificate { aggregator, certificate } => {
+                // If the bundle is late, the aggregator's own certificate waits for it.
+                if self.collector.iter_collectors(aggregator).any(|collector| collector == from) {
+                    let outcome = self.apply_certificate(step, chain, aggregator, &certificate)?;
+                    return Ok(outcome.map(AggregationEvent::Certified));
+                }
             }
             AggregationMessage::Refuse { root, objections } => {
-                self.aggregator.handle_refusal(
-                    step,
-                    chain,
-                    &self.pacemaker,
-                    from,
-                    &root,
-                    objections,
-                )?;
+                self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
+            }
+            AggregationMessage::Reduce { root, omitted } => {
+                self.endorser.handle_reduction(step, from, root, omitted)?;
             }
             AggregationMessage::Defer { root, payers } => {
                 self.aggregator.handle_deferral(from, &root, &payers)
@@ -92,14 +115,6 @@ impl Aggregation {
             AggregationMessage::Certificate { certificate, time_ms } => {
                 let outcome = self.handle_certificate(step, chain, from, &certificate, time_ms)?;
                 return Ok(outcome.map(AggregationEvent::Certified));
-            }
-            AggregationMessage::Probe => {
-                let is_serving =
-                    chain.get_endorsement_blocker(step).is_none() && step.has_quorum_connected();
-                step.send(from, AggregationMessage::ProbeReply { is_serving });
-            }
-            AggregationMessage::ProbeReply { is_serving } => {
-                self.ranking.handle_probe_reply(from, is_serving);
             }
         }
         Ok(None)
@@ -113,46 +128,57 @@ impl Aggregation {
         certificate: &Arc<Certificate>,
         time_ms: u64,
     ) -> Result<Option<CertificateOutcome>, InvalidData> {
-        if self.relay.defer_certificate(aggregator, certificate, time_ms) {
-            return Ok(None);
-        }
-        let verified = self.aggregator.take_certificate(certificate);
-        let certified =
-            self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
-        let Some(certified) = certified else {
-            return Ok(None);
+        let find_certified = |roots: &VecDeque<(AccountId, Digest, bool)>| {
+            let found = roots.iter().find(|it| (it.0, it.1) == (aggregator, certificate.root));
+            found.map(|&(_, _, sets_turn)| sets_turn)
         };
-        let (bundle, received_ms) = (&certified.bundle, certified.received_ms);
-        self.ranking.handle_certificate(step, &self.pacemaker, aggregator, bundle);
-        // A Byzantine member's certificates, or those for a few late payers, must not move the timers.
-        let is_selected = aggregator == self.ranking.select_aggregator(step);
-        // An isolated payer's bundle has one batch, whichever aggregator sends it.
-        let sets_turn = self.ranking.is_expected(step, aggregator)
-            && !self.ranking.is_stalling(step, aggregator)
-            && (is_selected && bundle.batches.len() > 1
-                || !self.pacemaker.is_minor_bundle(step.now_ms(), bundle.batches.len()));
-        // Byzantine members can keep certifying their own batches through the next aggregator. Their short
-        // rounds would shrink the timeouts, and their signers would pass for honest ones.
-        let has_honest_payer = bundle.find_batch(step.member).is_some()
-            || bundle.iter_chains().count() > step.membership.committee.fault_tolerance();
-        let sets_pace = sets_turn && (is_selected || has_honest_payer || aggregator == step.member);
-        tracing::trace!(
-            aggregator = aggregator.0,
-            batch_count = bundle.batches.len(),
-            round_ms = step.now_ms() - received_ms,
-            sets_pace,
-            "applied a certificate"
-        );
-        if sets_pace {
-            self.pacemaker.handle_certificate(step.now_ms(), received_ms, bundle.batches.len());
-            if self.pacemaker.detect_stall() {
-                self.ranking.mark_stalling(step, aggregator);
+        let mut outcome = None;
+        if find_certified(&self.certified_roots).is_none() {
+            if self.relay.defer_certificate(aggregator, certificate, time_ms) {
+                return Ok(None);
             }
-            self.relay.note_signers(&certificate.signers);
+            self.endorser.apply_reductions(step, chain, &self.pacemaker);
+            if !self.endorser.holds_bundle(aggregator, &certificate.root) {
+                chain.fetch_queue.push(aggregator, FetchReason::Unknown);
+            }
+            outcome = self.apply_certificate(step, chain, aggregator, certificate)?;
         }
-        if sets_turn {
+        if find_certified(&self.certified_roots) == Some(true) {
             self.ranking.align_turn(step, time_ms);
         }
-        Ok(Some(CertificateOutcome { certified, has_honest_payer, sets_pace }))
+        Ok(outcome)
+    }
+
+    fn apply_certificate(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        aggregator: AccountId,
+        certificate: &Arc<Certificate>,
+    ) -> Result<Option<CertificateOutcome>, InvalidData> {
+        let verified = self.own_certificates.extract_if(.., |own| **own == *certificate).next();
+        let certified =
+            self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
+        let Some(certified) = certified else { return Ok(None) };
+        self.collector.close_collection(&certificate.root);
+        self.ranking.handle_certificate(step, aggregator);
+        let (payer_count, round_ms) =
+            (certified.bundle.iter_chains().count(), step.now_ms() - certified.received_ms);
+        // Byzantine members can keep certifying their own batches through another aggregator. Their short
+        // rounds would shrink the timeouts, and their signers would pass for honest ones.
+        let has_honest_payer = certified.bundle.find_batch(step.member).is_some()
+            || payer_count > step.membership.committee.fault_tolerance();
+        let is_selected = aggregator == self.ranking.select_aggregator(step);
+        tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
+        if is_selected || has_honest_payer {
+            self.pacemaker.handle_round(aggregator, round_ms);
+            self.pacemaker.handle_certificate(step.now_ms(), payer_count);
+            self.relay.note_signers(&certificate.signers);
+        }
+        let sets_turn =
+            is_selected || has_honest_payer && self.ranking.is_likely_primary(step, aggregator);
+        self.certified_roots.truncate(MAX_CERTIFIED_ROOT_COUNT - 1);
+        self.certified_roots.push_front((aggregator, certificate.root, sets_turn));
+        Ok(Some(CertificateOutcome { certified, has_honest_payer }))
     }
 }

@@ -5,6 +5,7 @@
 
 use kupari_types::AccountId;
 
+use super::aggregator::Aggregator;
 use super::ranking::Ranking;
 use crate::message::AggregationMessage;
 use crate::step::Step;
@@ -33,7 +34,7 @@ impl LockCompleter {
         Self { timers: vec![LockTimer::default(); member_count], next_scan_ms: 0 }
     }
 
-    pub fn advance(&mut self, step: &mut Step, ranking: &Ranking) {
+    pub fn advance(&mut self, step: &mut Step, ranking: &Ranking, aggregator: &mut Aggregator) {
         if !step.poll_deadline(self.next_scan_ms) {
             return;
         }
@@ -49,11 +50,11 @@ impl LockCompleter {
             } else if timer.due_ms <= step.now_ms() {
                 let rank = timer.attempt_count % SELF_ATTEMPT_PERIOD;
                 let ranked = ranking.iter_usable(step).nth(rank as usize);
-                let aggregator = ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD);
-                step.send(
-                    aggregator.unwrap_or(step.member),
-                    AggregationMessage::Submit(lock.clone()),
-                );
+                let lock = lock.clone();
+                match ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD) {
+                    Some(ranked) => step.send(ranked, AggregationMessage::Submit(lock)),
+                    None => aggregator.request_solo_round(step, vec![lock]),
+                }
                 let exponent = (timer.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
                 timer.due_ms = step.now_ms() + (delay_ms << exponent);
                 timer.attempt_count += 1;

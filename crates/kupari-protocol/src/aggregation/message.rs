@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
-use kupari_types::{Batch, Certificate, Digest, Epoch, MemberSet};
+use kupari_types::{AccountId, Batch, Certificate, Digest, Epoch, MemberSet};
 
+pub use crate::chain::pacemaker::ticks::TickReport;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced, Verification};
 use crate::formats::limits::{
@@ -54,13 +55,6 @@ define_tagged_enum! {
             /// The sender's estimate of the ledger's time, by which the receivers agree on whose turn is next.
             time_ms: u64,
         } = 5,
-        /// Asks whether the receiver could aggregate.
-        Probe = 15,
-        /// Answers a `Probe`.
-        ProbeReply {
-            /// Whether the sender endorses, and is connected to a quorum.
-            is_serving: bool,
-        } = 16,
         /// Asks for an endorsement of a bundle that comes through relays. A relay also gets its task.
         BundleNotice(Arc<BundleNotice>, Option<Box<RelayTask>>) = 17,
         /// A copy of a bundle. It means nothing without a notice, and its sender is not trusted.
@@ -92,6 +86,30 @@ define_tagged_enum! {
             /// The payers whose batches need a certificate, a block or funds that the sender lacks.
             payers: MemberSet,
         } = 29,
+        /// Asks for an endorsement of a bundle that the sender sent earlier, without some payers.
+        Reduce {
+            /// The root of the whole bundle.
+            root: Digest,
+            /// The omitted payers, in increasing order. With a proof, every aggregator excludes one.
+            #[borsh(deserialize_with = "decode_member_list")]
+            omitted: Vec<Objection>,
+        } = 50,
+        /// Answers a payer's `Submit`, so that it can time its next batch.
+        Queued {
+            /// The index of the batch.
+            index: u64,
+            /// When it arrived, and when bundles leave.
+            report: TickReport,
+        } = 51,
+        /// Names the members that get the shares of the sender's bundles too.
+        Collectors([Option<AccountId>; 2]) = 52,
+        /// Certifies a bundle of an aggregator that has named the sender as a collector.
+        CollectedCertificate {
+            /// The sender of the bundle.
+            aggregator: AccountId,
+            /// The certificate.
+            certificate: Arc<Certificate>,
+        } = 53,
     }
 }
 
@@ -101,13 +119,17 @@ impl MessageLimits for AggregationMessage {
             Self::Submit(_) => ("submit", Bundles, ROUND_LIFETIME_MS),
             Self::Bundle(_) => ("bundle", Bundles, ROUND_LIFETIME_MS),
             Self::BundleNotice(..) => ("bundle_notice", Bundles, ROUND_LIFETIME_MS),
+            Self::Reduce { .. } => ("reduce", Bundles, ROUND_LIFETIME_MS),
             Self::Shard(_) => ("shard", Bundles, ROUND_LIFETIME_MS),
             Self::Certificate { .. } => ("certificate", Bundles, LIFETIME_MS),
+            Self::CollectedCertificate { .. } => {
+                ("collected_certificate", Bundles, ROUND_LIFETIME_MS)
+            }
+            Self::Collectors(_) => ("collectors", Control, ROUND_LIFETIME_MS),
+            Self::Queued { .. } => ("queued", Control, ROUND_LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
             Self::Defer { .. } => ("defer", Control, ROUND_LIFETIME_MS),
-            Self::Probe => ("probe", Control, ROUND_LIFETIME_MS),
-            Self::ProbeReply { .. } => ("probe_reply", Control, ROUND_LIFETIME_MS),
             Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),
             Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
             Self::LinkReport { .. } => ("link_report", Control, LIFETIME_MS),
@@ -123,8 +145,10 @@ impl MessageLimits for AggregationMessage {
             // One batch per payer is queued, and bundled on that payer's share of bytes.
             Self::Submit(_) => (BATCH_BYTES, Verification { base_cost_us: BATCH_COST_US }),
             // One pairing each. Certified bundles that are ahead of the cut are kept up to 8 MiB.
-            Self::Certificate { .. } => (0, Verification { base_cost_us: 0 }),
-            // Three per sender and 32 MiB in all are held for 20 s, and examined in turns.
+            Self::Certificate { .. } | Self::CollectedCertificate { .. } => {
+                (0, Verification { base_cost_us: 0 })
+            }
+            // Three per sender, or 32 of an expected one, and 32 MiB in all are held for 20 s, and examined in turns.
             Self::Bundle(_) => (MAX_BUNDLE_BYTES + list_bytes, Paced),
             // Hashed, and then dropped unless it counts as the `Bundle` of a notice.
             Self::RelayedBundle(_) => (MAX_BUNDLE_BYTES + list_bytes, Linear),
@@ -135,18 +159,18 @@ impl MessageLimits for AggregationMessage {
             Self::Shard(_) => (MAX_SHARD_BYTES, Linear),
             // One per sender, round and epoch. An invalid share costs a bisection, and bans its sender.
             Self::Endorse { .. } => (0, Paced),
-            // One per sender and round. A checked signature isolates its payer, or bans the sender.
+            // One per sender and round. A checked signature excludes its payer, or bans the sender.
             Self::Refuse { .. } => (list_bytes, Linear),
+            // Four per bundle are examined, each like a bundle. The others are dropped.
+            Self::Reduce { .. } => (list_bytes, Paced),
             // One is kept per sender and round.
             Self::Defer { .. } => (0, Linear),
             Self::FetchBundle(_) => (0, Paced),
             // Each replaces the sender's previous one.
             Self::LinkReport { .. } => (list_bytes, Linear),
-            Self::ProbeReply { .. } | Self::LinkReportAck(_) => (0, Linear),
+            Self::LinkReportAck(_) | Self::Collectors(_) | Self::Queued { .. } => (0, Linear),
             // Affects only the sender's own relays.
             Self::MissingShards { .. } => (0, Linear),
-            // Gets one answer of two bytes.
-            Self::Probe => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

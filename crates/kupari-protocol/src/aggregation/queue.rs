@@ -7,10 +7,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
+use kupari_types::{AccountId, Batch, FairShare, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
 
+use super::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::chain::Chain;
+use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
 use crate::chain::rules::{Validation, validate_chain};
+use crate::message::MAX_BUNDLE_BYTES;
 use crate::safety::is_linked_chain;
 use crate::step::Step;
 
@@ -25,44 +28,46 @@ struct Submission {
 }
 
 /// The part of a payer's chain that a bundle can take.
-pub(crate) struct ReadyChain {
+struct ReadyChain {
     /// Consecutive, and not empty. A bundle may take any prefix.
-    pub batches: Vec<Arc<Batch>>,
+    batches: Vec<Arc<Batch>>,
     /// When the first of its waiting submissions arrived.
-    pub received_ms: u64,
+    received_ms: u64,
 }
 
-/// By payer and index: at most one window of batches per payer, with verified signatures.
-#[derive(Default)]
-pub(crate) struct SubmissionQueue(BTreeMap<AccountId, BTreeMap<u64, Submission>>);
+pub(crate) struct SubmissionQueue {
+    /// By payer and index: at most one window of batches per payer, with verified signatures.
+    chains: BTreeMap<AccountId, BTreeMap<u64, Submission>>,
+    /// By payer.
+    bundle_bytes: FairShare,
+}
 
 impl SubmissionQueue {
-    /// Iterates over the batches that wait for a bundle, each with its time of arrival.
-    pub fn iter_waiting(&self) -> impl Iterator<Item = (&Arc<Batch>, u64)> {
-        let waiting = self.0.values().flat_map(BTreeMap::values).filter(|queued| !queued.is_sent);
-        waiting.map(|queued| (&queued.batch, queued.received_ms))
+    pub fn new(member_count: usize) -> Self {
+        let bundle_bytes = FairShare::new(BUNDLE_BYTE_LIMITS, member_count);
+        Self { chains: BTreeMap::new(), bundle_bytes }
     }
 
     /// Returns whether no batch waits for a bundle.
     pub fn is_empty(&self) -> bool {
-        self.iter_waiting().next().is_none()
+        self.chains.values().flat_map(BTreeMap::values).all(|queued| queued.is_sent)
     }
 
-    /// Returns whether `batch` waits for a bundle.
-    pub fn is_waiting(&self, batch: &Batch) -> bool {
-        let queued = self.0.get(&batch.header().payer).and_then(|it| it.get(&batch.header().index));
-        queued.is_some_and(|queued| !queued.is_sent && queued.batch.digest() == batch.digest())
+    /// Returns whether `batch` waits, or is in a bundle that is not late.
+    pub fn contains(&self, batch: &Batch) -> bool {
+        let queued =
+            self.chains.get(&batch.header().payer).and_then(|it| it.get(&batch.header().index));
+        queued.is_some_and(|queued| queued.batch.digest() == batch.digest())
     }
 
     /// Returns whether the parent of `batch` waits or has been sent.
     pub fn has_parent(&self, batch: &Batch) -> bool {
         let mut submissions =
-            self.0.get(&batch.header().payer).into_iter().flat_map(BTreeMap::values);
+            self.chains.get(&batch.header().payer).into_iter().flat_map(BTreeMap::values);
         submissions.any(|queued| *queued.batch.digest() == batch.header().previous)
     }
 
-    /// Queues `batch`, whose signature is valid, even if it was sent before. Returns whether it now waits
-    /// and did not before.
+    /// Queues `batch`, whose signature is valid. Returns whether it now waits and did not before.
     pub fn insert_batch(
         &mut self,
         step: &mut Step,
@@ -71,10 +76,10 @@ impl SubmissionQueue {
         batch: Arc<Batch>,
     ) -> bool {
         let (payer, index) = (batch.header().payer, batch.header().index);
-        if self.is_waiting(&batch) {
+        if self.contains(&batch) {
             return false;
         }
-        let submissions = self.0.entry(payer).or_default();
+        let submissions = self.chains.entry(payer).or_default();
         submissions.retain(|_, queued| !step.is_applied(&queued.batch));
         if let Some(queued) = submissions.get(&index)
             && queued.batch.digest() != batch.digest()
@@ -99,12 +104,50 @@ impl SubmissionQueue {
         submissions.contains_key(&index)
     }
 
+    /// Takes the endorsable batches of the payers that have waited longest, as far as they fit a bundle
+    /// and their payers' allowances.
+    pub fn take_batches(
+        &mut self,
+        step: &Step,
+        chain: &Chain,
+        is_excluded: impl Fn(AccountId) -> bool,
+    ) -> Vec<Arc<Batch>> {
+        let mut ready = self.list_ready_chains(step, chain, is_excluded);
+        ready.sort_by_key(|ready| ready.received_ms);
+        let (mut taken, mut byte_count) = (Vec::new(), 0);
+        for ReadyChain { batches, .. } in ready {
+            for batch in batches {
+                let (payer, batch_bytes) = (batch.header().payer, batch.estimate_size());
+                if taken.len() == MAX_BUNDLE_BATCHES
+                    || byte_count + batch_bytes > MAX_BUNDLE_BYTES
+                    || !self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64)
+                {
+                    break;
+                }
+                byte_count += batch_bytes;
+                taken.push(batch);
+            }
+        }
+        taken.sort_by_key(|batch| batch.header().payer);
+        self.mark_sent(step, &taken);
+        taken
+    }
+
     /// Returns what a bundle can take of each payer, and drops the batches that will never be endorsable.
-    pub fn list_ready_chains(&mut self, step: &Step, chain: &Chain) -> Vec<ReadyChain> {
+    fn list_ready_chains(
+        &mut self,
+        step: &Step,
+        chain: &Chain,
+        is_excluded: impl Fn(AccountId) -> bool,
+    ) -> Vec<ReadyChain> {
         let mut ready = Vec::new();
-        self.0.retain(|&payer, submissions| {
+        self.chains.retain(|&payer, submissions| {
             submissions.retain(|_, queued| !step.is_applied(&queued.batch));
-            if submissions.values().any(|queued| !queued.is_sent) {
+            if is_excluded(payer) {
+                submissions.retain(|_, queued| {
+                    step.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS
+                });
+            } else if submissions.values().any(|queued| !queued.is_sent) {
                 ready.extend(find_ready_chain(step, chain, payer, submissions));
             }
             !submissions.is_empty()
@@ -113,11 +156,11 @@ impl SubmissionQueue {
     }
 
     /// Notes that `batches` are in a bundle, so that later bundles do not repeat them.
-    pub fn mark_sent(&mut self, step: &Step, batches: &[Arc<Batch>]) {
+    fn mark_sent(&mut self, step: &Step, batches: &[Arc<Batch>]) {
         for batch in batches {
             let sent =
                 Submission { batch: batch.clone(), received_ms: step.now_ms(), is_sent: true };
-            self.0.entry(batch.header().payer).or_default().insert(batch.header().index, sent);
+            self.chains.entry(batch.header().payer).or_default().insert(batch.header().index, sent);
         }
     }
 
@@ -134,14 +177,14 @@ impl SubmissionQueue {
     pub fn forget_sent(&mut self, batches: &[Arc<Batch>]) {
         for batch in batches {
             if self.find_sent(batch).is_some() {
-                let submissions = self.0.entry(batch.header().payer).or_default();
+                let submissions = self.chains.entry(batch.header().payer).or_default();
                 submissions.remove(&batch.header().index);
             }
         }
     }
 
     fn find_sent(&mut self, batch: &Batch) -> Option<&mut Submission> {
-        let queued = self.0.get_mut(&batch.header().payer)?.get_mut(&batch.header().index)?;
+        let queued = self.chains.get_mut(&batch.header().payer)?.get_mut(&batch.header().index)?;
         (queued.is_sent && queued.batch.digest() == batch.digest()).then_some(queued)
     }
 }

@@ -11,29 +11,29 @@
 //!
 //! - The turn follows the [ledger's clock](crate::step::ledger_clock), not the member's.
 //! - A member broadcasts each change of its link quality.
-//! - A probe's result lasts until the next probe.
 //! - A payer returns to an aggregator that it left when that one certifies a bundle, at most
 //!   [`MAX_RETURN_COUNT`] times per turn. That bounds what a selective aggregator can cost it.
 //! - Every other penalty ends with the turn, except that of an aggregator that was late while the network
 //!   worked. It may be the first choice for several turns, and would cost every payer a timeout in each.
-//! - A payer that has timed out tries an aggregator that is serving others, wherever that one is ranked.
+//!
+//! # Backup slots
+//!
+//! The ledger's clock is divided into slots, each with a pseudorandom owner. A payer with a late batch
+//! submits it to the owner of every slot, so all late payers share one bundle per slot. A longer slot
+//! has the owner of its first [`MIN_SLOT_MS`], so members need not agree on the length.
 
 use kupari_types::{AccountId, Digest, Domain, Membership};
 
 use crate::aggregation::topology::Topology;
-use crate::chain::pacemaker::BUSY_BATCH_COUNT;
-use crate::chain::pacemaker::Pacemaker;
-use crate::message::{AggregationMessage, Bundle};
+use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS};
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
-/// How many usable aggregators are probed ahead of their use.
-const PROBE_COUNT: usize = 3;
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
-/// An aggregator counts as busy for this many timeouts, since its payers may spend one on another.
-const BUSY_TIMEOUT_COUNT: u64 = 3;
+/// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
+const EXPECTED_SLOT_COUNTS: [u64; 2] = [6, 2];
 
 /// What an aggregator has done wrong, as of `turn`.
 #[derive(Clone, Copy, Default)]
@@ -41,8 +41,6 @@ struct Penalty {
     turn: u64,
     /// It failed to get this member's batch certified in time, which counts before this turn.
     late_until_turn: u64,
-    /// It stretched the rounds.
-    is_stalling: bool,
     return_count: u32,
 }
 
@@ -52,20 +50,11 @@ impl Penalty {
     }
 }
 
-#[derive(Clone, Default)]
-struct Candidate {
-    penalty: Penalty,
-    /// Until then it counts as serving many payers, because it has certified a large bundle.
-    busy_until_ms: u64,
-    has_failed_probe: bool,
-}
-
 pub(crate) struct Ranking {
     pub topology: Topology,
     order: Vec<AccountId>,
-    candidates: Vec<Candidate>,
-    unanswered_probes: Vec<AccountId>,
-    next_probe_ms: u64,
+    /// By member.
+    penalties: Vec<Penalty>,
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
     clock_offset_ms: i64,
@@ -88,10 +77,8 @@ impl Ranking {
         let order = rank_aggregators(membership);
         Self {
             topology: Topology::new(membership.registry.account_count()),
-            candidates: vec![Candidate::default(); membership.registry.account_count()],
+            penalties: vec![Penalty::default(); membership.registry.account_count()],
             order,
-            unanswered_probes: Vec::new(),
-            next_probe_ms: 0,
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
@@ -133,48 +120,57 @@ impl Ranking {
 
     /// Iterates over the reachable members that take turns, from the one whose turn was `turns_ago`.
     fn iter_reachable(&self, step: &Step, turns_ago: u64) -> impl Iterator<Item = AccountId> {
-        let turn = self.get_turn(step).saturating_sub(turns_ago);
-        let (earlier, later) = self.order.split_at((turn % self.order.len() as u64) as usize);
+        self.iter_reachable_from(step, self.get_turn(step).saturating_sub(turns_ago))
+    }
+
+    fn iter_reachable_from(&self, step: &Step, position: u64) -> impl Iterator<Item = AccountId> {
+        let (earlier, later) = self.order.split_at((position % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
         members.filter(|&member| {
             step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
         })
     }
 
-    /// Returns whether nothing speaks against `member` as an aggregator.
-    pub fn is_usable(&self, step: &Step, member: AccountId) -> bool {
-        let penalty = self.get_penalty(step, member);
-        let has_failed = penalty.is_late() || self.candidates[member.index()].has_failed_probe;
-        step.peers.is_reachable(member, step.now_ms())
-            && !penalty.is_stalling
-            && (member == step.member || !has_failed)
+    /// Returns the owner of the backup slot that starts at `start_ms` on the ledger's clock.
+    pub fn get_slot_owner(&self, step: &Step, start_ms: u64) -> AccountId {
+        // Fibonacci hashing spreads the slots of every length evenly over the members.
+        let fraction = (start_ms / MIN_SLOT_MS).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let position = (fraction * self.order.len() as u64) >> 32;
+        self.iter_reachable_from(step, position).next().unwrap_or(step.member)
     }
 
     /// Iterates over the usable aggregators, best first.
     pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
-        self.iter_reachable(step, 0).filter(|&member| self.is_usable(step, member))
+        self.iter_reachable(step, 0)
+            .filter(|&member| member == step.member || !self.get_penalty(step, member).is_late())
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
         self.iter_usable(step).next().unwrap_or(step.member)
     }
 
-    /// Returns the best of the next usable aggregators that has lately served many payers.
-    pub fn find_busy_aggregator(&self, step: &Step) -> Option<AccountId> {
-        self.iter_reachable(step, 0).take(EXPECTED_COUNT).find(|&member| {
-            step.now_ms() < self.candidates[member.index()].busy_until_ms
-                && self.is_usable(step, member)
-        })
+    /// Returns whether honest payers are likely to be using `member`, as their primary or for a slot.
+    pub fn is_expected(&self, step: &Step, member: AccountId) -> bool {
+        self.is_likely_primary(step, member) || self.owns_near_slot(step, member)
     }
 
-    /// Returns whether honest payers are likely to be using `member`.
-    pub fn is_expected(&self, step: &Step, member: AccountId) -> bool {
+    pub fn is_likely_primary(&self, step: &Step, member: AccountId) -> bool {
         self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
             || member == self.select_aggregator(step)
     }
 
+    fn owns_near_slot(&self, step: &Step, member: AccountId) -> bool {
+        let (time_ms, [earlier_count, later_count]) =
+            (self.get_time_ms(step), EXPECTED_SLOT_COUNTS);
+        let slot = time_ms / MIN_SLOT_MS;
+        let near_slots = slot.saturating_sub(earlier_count)..=slot + later_count;
+        let long_slots = [MAX_SLOT_MS / 2, MAX_SLOT_MS].map(|slot_ms| time_ms - time_ms % slot_ms);
+        let mut start_times_ms = near_slots.map(|slot| slot * MIN_SLOT_MS).chain(long_slots);
+        start_times_ms.any(|start_ms| self.get_slot_owner(step, start_ms) == member)
+    }
+
     fn get_penalty(&self, step: &Step, member: AccountId) -> Penalty {
-        let (penalty, turn) = (self.candidates[member.index()].penalty, self.get_turn(step));
+        let (penalty, turn) = (self.penalties[member.index()], self.get_turn(step));
         if penalty.turn == turn {
             return penalty;
         }
@@ -184,8 +180,8 @@ impl Ranking {
     }
 
     fn update_penalty(&mut self, step: &Step, member: AccountId) -> &mut Penalty {
-        self.candidates[member.index()].penalty = self.get_penalty(step, member);
-        &mut self.candidates[member.index()].penalty
+        self.penalties[member.index()] = self.get_penalty(step, member);
+        &mut self.penalties[member.index()]
     }
 
     pub fn mark_late(&mut self, step: &Step, member: AccountId) {
@@ -198,58 +194,12 @@ impl Ranking {
         penalty.late_until_turn = penalty.turn + turn_count;
     }
 
-    pub fn mark_stalling(&mut self, step: &Step, member: AccountId) {
-        tracing::debug!(aggregator = member.0, "an aggregator is stalling");
-        self.update_penalty(step, member).is_stalling = true;
-    }
-
-    pub fn is_stalling(&self, step: &Step, member: AccountId) -> bool {
-        self.get_penalty(step, member).is_stalling
-    }
-
-    /// Takes the certificate of `bundle` as evidence that other payers are using `aggregator`. This
-    /// member's own batch in it is no better evidence: the next aggregator may have passed it back.
-    pub fn handle_certificate(
-        &mut self,
-        step: &Step,
-        pacemaker: &Pacemaker,
-        aggregator: AccountId,
-        bundle: &Bundle,
-    ) {
-        if bundle.batches.len() >= BUSY_BATCH_COUNT {
-            self.candidates[aggregator.index()].busy_until_ms =
-                step.now_ms() + BUSY_TIMEOUT_COUNT * pacemaker.get_timeout_ms();
-        }
+    /// Takes a certificate of `aggregator` as evidence that other payers are using it.
+    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
         let penalty = self.update_penalty(step, aggregator);
-        // More than f payers include an honest one, to which the rounds did not seem stretched.
-        let has_honest_payer = bundle.batches.len() > step.membership.committee.fault_tolerance();
-        let can_return = if penalty.is_stalling { has_honest_payer } else { penalty.is_late() };
-        if can_return && penalty.return_count < MAX_RETURN_COUNT {
-            (penalty.late_until_turn, penalty.is_stalling) = (0, false);
+        if penalty.is_late() && penalty.return_count < MAX_RETURN_COUNT {
+            penalty.late_until_turn = 0;
             penalty.return_count += 1;
         }
-    }
-
-    pub fn handle_probe_reply(&mut self, from: AccountId, is_serving: bool) {
-        self.unanswered_probes.retain(|&probed| probed != from);
-        self.candidates[from.index()].has_failed_probe = !is_serving;
-    }
-
-    /// Probes the next aggregators, so that a silent one is known before a payment waits for it,
-    /// and the ones before them that failed a probe, so that they are used as soon as they return.
-    pub fn advance(&mut self, step: &mut Step, pacemaker: &Pacemaker) {
-        if !step.poll_deadline(self.next_probe_ms) {
-            return;
-        }
-        for silent in std::mem::take(&mut self.unanswered_probes) {
-            self.candidates[silent.index()].has_failed_probe = true;
-        }
-        let last = self.iter_usable(step).nth(PROBE_COUNT);
-        let probed = self.iter_reachable(step, 0).take_while(|&member| Some(member) != last);
-        self.unanswered_probes = probed.filter(|&member| member != step.member).collect();
-        for &member in &self.unanswered_probes {
-            step.send(member, AggregationMessage::Probe);
-        }
-        self.next_probe_ms = step.schedule(step.tuning.gossip_ms.max(pacemaker.get_timeout_ms()));
     }
 }

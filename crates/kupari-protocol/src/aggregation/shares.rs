@@ -41,6 +41,11 @@ impl ShareCollector {
         }
     }
 
+    /// Returns the most shares of one epoch that are not known to be invalid.
+    pub fn get_share_count(&self) -> usize {
+        self.0.values().map(|shares| shares.candidates.len()).max().unwrap_or(0)
+    }
+
     pub fn has_share(&self, member: AccountId) -> bool {
         self.0.values().any(|shares| shares.senders.contains(member))
     }

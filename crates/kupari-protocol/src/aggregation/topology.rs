@@ -15,9 +15,10 @@ mod reporter;
 
 use std::sync::Arc;
 
-use kupari_types::{AccountId, MemberSet};
+use kupari_types::{AccountId, Committee, MemberSet};
 
 pub(crate) use self::reporter::{LinkReporter, LocalConditions};
+use crate::chain::pacemaker::RoundTrips;
 use crate::message::{Distance, LinkQuality, LinkReport};
 use crate::step::invalid::InvalidData;
 
@@ -148,6 +149,24 @@ impl Topology {
             self.get_report(from).map(|report| report.distances[to.index()])
         };
         get_reported(first, second).max(get_reported(second, first)).unwrap_or_default().as_ms()
+    }
+
+    /// Returns this member's round trips to the quorums of `committee`, each 0 if too few peers are measured.
+    pub fn measure_round_trips(&self, committee: &Committee) -> RoundTrips {
+        let sort_measured = |distances: Vec<Distance>| {
+            let measured = distances.into_iter().map(|distance| u64::from(distance.as_ms()));
+            let mut measured_ms = Vec::from_iter(measured.filter(|&ms| ms > 0));
+            measured_ms.sort_unstable();
+            measured_ms
+        };
+        let bases = self.min_distances.iter().filter_map(|periods| periods.iter().flatten().min());
+        let [current_ms, base_ms] =
+            [self.distances.clone(), bases.copied().collect()].map(sort_measured);
+        let rank = committee.quorum_size().saturating_sub(2);
+        let [quorum_ms, base_quorum_ms] =
+            [&current_ms, &base_ms].map(|ms| ms.get(rank).copied().unwrap_or(0));
+        let spare = base_ms.get(rank + committee.fault_tolerance().div_ceil(2)).or(base_ms.last());
+        RoundTrips { quorum_ms, base_quorum_ms, base_spare_quorum_ms: spare.copied().unwrap_or(0) }
     }
 
     /// Finds the nearest of the `reachable_peers` by this member's own measurements. Those without

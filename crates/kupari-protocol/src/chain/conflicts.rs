@@ -2,9 +2,9 @@
 //!
 //! A skip and a conflicting header prove nothing, but split the locks like a double spend. A batch at such an
 //! index would abort a round of every aggregator in turn, so each member remembers the conflicting headers that
-//! it sees in any role, and bundles those batches apart from the start.
+//! it sees in any role, and excludes the payer from its bundles. Such a payer collects its own quorum.
 
-use kupari_types::Header;
+use kupari_types::{AccountId, Header};
 
 /// An honest payer has a conflicting header only after a recovery. Two within this time make its next batches
 /// suspect too, for the same time.
@@ -40,18 +40,18 @@ impl Conflicts {
             Conflict { index: header.index, expires_ms: now_ms + REPEAT_WINDOW_MS, is_repeated };
     }
 
-    /// Returns whether other members are likely to hold a lock on a header that conflicts with `header`.
-    pub fn is_suspect(&self, header: &Header, now_ms: u64) -> bool {
-        let conflicting = &self.conflicts[header.payer.index()];
-        header.index == conflicting.index
-            || conflicting.is_repeated && now_ms < conflicting.expires_ms
+    /// Returns whether other members are likely to hold a lock that conflicts with the next batches of
+    /// `payer`, whose head has `head_index`.
+    pub fn is_suspect(&self, payer: AccountId, head_index: u64, now_ms: u64) -> bool {
+        let conflicting = &self.conflicts[payer.index()];
+        head_index < conflicting.index || conflicting.is_repeated && now_ms < conflicting.expires_ms
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Cut;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{AccountId, Cut};
 
     use super::*;
 
@@ -59,11 +59,16 @@ mod tests {
     fn one_conflicting_header_affects_its_index_and_a_repeated_one_the_next_minute() {
         let cut = Cut::new(&TestNetwork::new(4, 0).membership);
         let skip = cut.create_skip_header(AccountId(1), 0, [0; 16]);
-        let [first, second, third] = [1, 2, 3].map(|index| Header { index, ..skip.clone() });
+        let [first, second] = [1, 2].map(|index| Header { index, ..skip.clone() });
         let mut conflicts = Conflicts::new(4);
         conflicts.insert(&first, 0);
-        assert!(conflicts.is_suspect(&first, 100_000) && !conflicts.is_suspect(&second, 0));
+        assert!(
+            conflicts.is_suspect(skip.payer, 0, 100_000) && !conflicts.is_suspect(skip.payer, 1, 0)
+        );
         conflicts.insert(&second, 1_000);
-        assert!(conflicts.is_suspect(&third, 60_999) && !conflicts.is_suspect(&third, 61_000));
+        assert!(
+            conflicts.is_suspect(skip.payer, 2, 60_999)
+                && !conflicts.is_suspect(skip.payer, 2, 61_000)
+        );
     }
 }

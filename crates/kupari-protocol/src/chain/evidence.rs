@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::FraudProof;
-use kupari_types::{CutEntry, Head, SignedHeader};
+use kupari_types::{AccountId, CutEntry, Head, MAX_LOCKED_HEADERS, SignedHeader};
 
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
@@ -31,14 +31,21 @@ impl Chain {
         }
     }
 
-    /// Remembers two headers at one index, if it is that of the payer's head or the next. Anybody
+    /// Returns whether the member has proof that `payer` may have split the locks on its next batches.
+    pub fn has_conflicting_headers(&self, step: &Step, payer: AccountId) -> bool {
+        // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
+        step.state().has_evidence_against(payer)
+            || self.conflicts.is_suspect(payer, step.state().cut().get_index(payer), step.now_ms())
+    }
+
+    /// Remembers two headers at one index, if it is that of the payer's head or within a window above it. Anybody
     /// can replay old ones, and a pair far ahead would hide every conflicting header below its index.
     fn note_conflict(&mut self, step: &Step, verified: &SignedHeader, unverified: &SignedHeader) {
         let header = &verified.header;
         let head_index = step.state().cut().get_index(header.payer);
         if header.conflicts_with(&unverified.header)
             && header.index == unverified.header.index
-            && (head_index..=head_index + 1).contains(&header.index)
+            && (head_index..=head_index + MAX_LOCKED_HEADERS as u64).contains(&header.index)
             && self.conflicts.is_new(header)
             && unverified.verify(&step.membership)
         {
@@ -114,12 +121,11 @@ pub(crate) fn record_evidence(step: &mut Step, proof: FraudProof) {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{AccountId, Batch, Header, PaymentList};
+    use kupari_types::{Batch, Header, PaymentList};
 
     use super::*;
     use crate::aggregation::aggregator::Aggregator;
     use crate::aggregation::ranking::Ranking;
-    use crate::aggregation::relay::Relay;
     use crate::chain::pacemaker::Pacemaker;
 
     #[test]
@@ -138,9 +144,9 @@ mod tests {
             let batch = Arc::new(Batch::new(sign_skip(u64::MAX, nonce), PaymentList::default()));
             assert!(aggregator.handle_submit(&mut step, chain, payer, batch).is_ok());
         }
-        aggregator.advance(&mut step, chain, pacemaker, &ranking, &Relay::default());
+        aggregator.advance(&mut step, chain, pacemaker, &ranking);
         assert!(!step.peers.is_banned(payer, 0));
         chain.check_double_spend(&mut step, &sign_skip(1, 1), &sign_skip(1, 2));
-        assert!(chain.conflicts.is_suspect(&sign_skip(1, 1).header, 0));
+        assert!(chain.has_conflicting_headers(&step, payer));
     }
 }

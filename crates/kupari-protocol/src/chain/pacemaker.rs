@@ -1,73 +1,202 @@
-//! The pace of the network, as every member sees it from bundles and their certificates.
+//! The timers of the data plane, and the estimates from which they follow.
 //!
-//! Under load the network runs in cycles. A certificate reaches all members at once; each applies
-//! it and builds its next batch in one sync; the batches reach the aggregator in one wave; the next
-//! bundle takes the whole wave. A payment is then saved within two cycles, and a cycle costs each
-//! node two syncs. All timeouts follow the measured round time, so none needs tuning for distance.
+//! An aggregator bundles on a timer, with several rounds in flight, and payers build their batches just
+//! in time for it. Every member derives the interval and the timeouts from its own measurements, so none
+//! needs tuning for distance or load.
+//!
+//! # Why the interval settles under overload
+//!
+//! The interval is twice the part of a round that distance does not explain. When bundles come faster
+//! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
+//! rounds stop overlapping and it no longer grows.
+
+pub(crate) mod ticks;
+
+use std::collections::VecDeque;
+
+use kupari_types::AccountId;
 
 use crate::Tuning;
 
-/// A bundle of this size means that another follows as soon as its payers return.
-pub(crate) const BUSY_BATCH_COUNT: usize = 16;
+/// A bundle of this many payers means that another follows at the next tick.
+pub(crate) const TICKING_PAYER_COUNT: usize = 4;
+/// The aggregator of a bundle of this many payers has no time to spare.
+const BUSY_PAYER_COUNT: usize = 16;
+/// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
+const DISTANT_INTERVAL_MS: u64 = 100;
+const MAX_INTERVAL_MS: u64 = 1_000;
+/// How long an aggregator keeps its interval and its collectors, because payers and endorsers rely on them.
+pub(crate) const PLAN_LIFETIME_MS: u64 = 1_000;
 /// A longer round comes from an outage or a stalling aggregator, and says nothing of the network.
 const MAX_ROUND_MS: u64 = 800;
-/// An aggregator is stalling if it raises the round time above this multiple of the baseline.
-const STALL_FACTOR: u64 = 3;
 /// The timeout of a member that learns of certificates only from its peers' cuts, seconds late.
 const OVERLOADED_TIMEOUT_MS: u64 = 3_000;
-const BASELINE_RISE_US_PER_MS: u64 = 10;
+/// The lengths of a backup slot are the powers of two between these.
+pub(crate) const MIN_SLOT_MS: u64 = 100;
+pub(crate) const MAX_SLOT_MS: u64 = 1_600;
+/// Short enough for a payer to be back within 5 s of the end of an outage.
+const MAX_RETRY_DELAY_MS: u64 = 4_000;
+/// The aggregators whose rounds bound the round time: the latest, and three before it.
+const ROUND_SOURCE_COUNT: usize = 4;
+/// What a round takes beyond the distance and the commits: relaying, signing and verifying.
+const ROUND_SLACK_MS: u64 = 25;
+
+/// A moving average that rises faster than it falls, because a timeout that fires on a loaded network
+/// adds to the load.
+#[derive(Clone, Copy, Default)]
+struct Estimate {
+    value_us: u64,
+}
+
+impl Estimate {
+    fn add_sample(&mut self, sample_ms: u64) {
+        let sample_us = sample_ms.min(MAX_ROUND_MS) * 1_000;
+        // Long rounds are few, so each must count for more.
+        let falling_weight = (MAX_ROUND_MS / self.get_ms().max(1)).clamp(2, 8);
+        let weight = if sample_us > self.value_us { falling_weight.min(3) } else { falling_weight };
+        self.value_us = (self.value_us * (weight - 1) + sample_us) / weight;
+    }
+
+    fn get_ms(self) -> u64 {
+        self.value_us.div_ceil(1_000)
+    }
+}
+
+/// The round trips within which this member reaches others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoundTrips {
+    /// To a quorum, at present.
+    pub quorum_ms: u64,
+    /// To a quorum, without queueing delay.
+    pub base_quorum_ms: u64,
+    /// The same if some near members do not answer.
+    pub base_spare_quorum_ms: u64,
+}
 
 pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
-    max_interval_ms: u64,
-    /// The time from a bundle to its certificate. It rises faster than it falls, because a timeout
-    /// that fires on a loaded network adds to the load.
-    round_us: u64,
-    /// The lowest recent round time. It follows a rise only slowly.
-    baseline_us: u64,
-    /// The time and size of the latest certified bundle.
-    certified_ms: u64,
-    certified_batch_count: usize,
-    /// The likely size of the next wave. The bundle after a long cycle overstates it.
-    expected_count: usize,
-    /// Until then a certificate is expected, and batching waits for it.
-    next_certificate_by_ms: u64,
-    has_endorsed_since_certificate: bool,
+    min_interval_ms: u64,
+    /// The time from a bundle to its certificate.
+    round: Estimate,
+    /// The same for each of the latest aggregators by itself, latest first.
+    rounds_by_aggregator: VecDeque<(AccountId, Estimate)>,
+    /// The time in which this member's nodes commit a record.
+    commit: Estimate,
+    round_trips: RoundTrips,
+    ticking_until_ms: u64,
+    busy_until_ms: u64,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
 }
 
 impl Pacemaker {
     pub fn new(tuning: &Tuning, member_count: usize) -> Self {
-        let max_interval_us = tuning.bundle_interval_us_per_member * member_count as u64;
+        let min_interval_us = tuning.bundle_interval_us_per_member * member_count as u64;
         Self {
             min_timeout_ms: tuning.min_hedge_ms,
-            max_interval_ms: max_interval_us / 1_000,
-            round_us: max_interval_us,
-            baseline_us: MAX_ROUND_MS * 1_000,
-            certified_ms: 0,
-            certified_batch_count: 0,
-            expected_count: 0,
-            next_certificate_by_ms: 0,
-            has_endorsed_since_certificate: false,
+            min_interval_ms: min_interval_us.div_ceil(1_000),
+            round: Estimate { value_us: 2 * min_interval_us },
+            rounds_by_aggregator: VecDeque::new(),
+            commit: Estimate::default(),
+            round_trips: RoundTrips::default(),
+            ticking_until_ms: 0,
+            busy_until_ms: 0,
             is_overloaded: false,
         }
     }
 
+    /// Returns the time from a bundle to its certificate.
+    ///
+    /// An aggregator could lengthen its rounds, and with them the timeouts that are meant to catch it.
+    /// So they count only as far as the member's own measurements or the previous aggregators confirm.
     pub fn get_round_ms(&self) -> u64 {
-        self.round_us.div_ceil(1_000)
+        let local_ms = self.round_trips.quorum_ms + 3 * self.commit.get_ms() + ROUND_SLACK_MS;
+        let previous = self.rounds_by_aggregator.iter().skip(1);
+        let previous_ms = previous.map(|(_, round)| round.get_ms()).min();
+        let confirmed_ms = previous_ms.unwrap_or(2 * self.min_interval_ms);
+        self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
     }
 
-    /// Returns the least time between an aggregator's bundles.
+    pub fn handle_round(&mut self, aggregator: AccountId, duration_ms: u64) {
+        let first = Estimate { value_us: duration_ms.min(MAX_ROUND_MS) * 1_000 };
+        if self.rounds_by_aggregator.is_empty() {
+            self.round = first;
+        }
+        self.round.add_sample(duration_ms);
+        let rounds = &mut self.rounds_by_aggregator;
+        let position = rounds.iter().position(|&(member, _)| member == aggregator);
+        let mut round = position.and_then(|at| rounds.remove(at)).map_or(first, |(_, round)| round);
+        round.add_sample(duration_ms);
+        rounds.truncate(ROUND_SOURCE_COUNT - 1);
+        rounds.push_front((aggregator, round));
+    }
+
+    pub fn handle_commit(&mut self, duration_ms: u64) {
+        self.commit.add_sample(duration_ms);
+    }
+
+    pub fn set_round_trips(&mut self, round_trips: RoundTrips) {
+        self.round_trips = round_trips;
+    }
+
+    /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
-        self.max_interval_ms.min(2 * self.get_round_ms())
+        let RoundTrips { base_quorum_ms, base_spare_quorum_ms, .. } = self.round_trips;
+        // Byzantine members can make the second as long as they like.
+        let distance_ms = base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms);
+        let overload_ms = 2 * self.get_round_ms().saturating_sub(distance_ms);
+        let base_ms = self.min_interval_ms.max(DISTANT_INTERVAL_MS.min(base_quorum_ms * 5 / 4));
+        overload_ms.min(MAX_INTERVAL_MS).max(base_ms)
     }
 
-    /// Returns how long an aggregator may be silent, or a bundle uncertified, before it has failed.
+    /// Returns the least time between bundles, which applies if the previous one is small and certified.
+    pub fn get_idle_interval_ms(&self) -> u64 {
+        self.get_interval_ms().min(2 * self.min_interval_ms)
+    }
+
+    /// Returns how long an aggregator waits for the other payers that are moving to it.
+    pub fn get_gathering_delay_ms(&self) -> u64 {
+        self.get_interval_ms() / 2
+    }
+
+    /// Returns how long a batch or a bundle may be uncertified before its aggregator has failed. A batch may
+    /// miss a tick, and its bundle may need a reduction.
     pub fn get_timeout_ms(&self) -> u64 {
-        let min_timeout_ms =
-            if self.is_overloaded { OVERLOADED_TIMEOUT_MS } else { self.min_timeout_ms };
-        min_timeout_ms.max(4 * self.get_round_ms())
+        let path_ms = self.round_trips.quorum_ms + 3 * self.get_round_ms();
+        self.get_min_timeout_ms().max(2 * self.get_interval_ms() + path_ms)
+    }
+
+    /// Returns how long an aggregator that has a batch may send nothing before it has failed.
+    pub fn get_silence_timeout_ms(&self) -> u64 {
+        let path_ms = self.round_trips.quorum_ms + 2 * self.get_round_ms();
+        (self.get_min_timeout_ms() * 3 / 4).max(self.get_interval_ms() + path_ms)
+    }
+
+    fn get_min_timeout_ms(&self) -> u64 {
+        if self.is_overloaded { OVERLOADED_TIMEOUT_MS } else { self.min_timeout_ms }
+    }
+
+    /// Returns the length of a backup slot for a batch that has been late for `late_ms`. It doubles with
+    /// every timeout, so that retries cannot sustain an overload.
+    pub fn get_slot_ms(&self, late_ms: u64) -> u64 {
+        if self.is_overloaded && late_ms > 0 {
+            return MAX_SLOT_MS;
+        }
+        let slot_count =
+            self.get_interval_ms().max(self.round_trips.quorum_ms).div_ceil(MIN_SLOT_MS);
+        let doubling_count = (late_ms / self.get_timeout_ms()).min(8);
+        ((MIN_SLOT_MS * slot_count.next_power_of_two()) << doubling_count).min(MAX_SLOT_MS)
+    }
+
+    /// Returns the additional time for a further primary, if a batch had been late for `late_ms` when it got it.
+    pub fn get_retry_backoff_ms(&self, late_ms: u64) -> u64 {
+        (late_ms / 2).min(MAX_RETRY_DELAY_MS.saturating_sub(self.get_timeout_ms()))
+    }
+
+    /// Returns how long a late payer that has tried `attempt_count` times waits before it collects its own quorum.
+    pub fn get_solo_round_delay_ms(&self, attempt_count: u32) -> u64 {
+        let timeout_ms = self.get_timeout_ms();
+        ((2 * timeout_ms) << attempt_count.min(4)).min(MAX_RETRY_DELAY_MS.max(2 * timeout_ms))
     }
 
     /// Returns how long a bundle may be ahead of the cut before its aggregator is told which batches are.
@@ -83,76 +212,24 @@ impl Pacemaker {
         self.is_overloaded = is_overloaded;
     }
 
-    pub fn handle_endorsement(&mut self, now_ms: u64) {
-        if !std::mem::replace(&mut self.has_endorsed_since_certificate, true) {
-            self.next_certificate_by_ms = now_ms + self.get_timeout_ms() / 2;
+    /// Notes a certified bundle of `payer_count` payers.
+    pub fn handle_certificate(&mut self, now_ms: u64, payer_count: usize) {
+        if payer_count >= TICKING_PAYER_COUNT {
+            self.ticking_until_ms = now_ms + 3 * self.get_interval_ms();
+        }
+        if payer_count >= BUSY_PAYER_COUNT {
+            self.busy_until_ms = now_ms + self.get_timeout_ms();
         }
     }
 
-    pub fn handle_certificate(&mut self, now_ms: u64, received_ms: u64, batch_count: usize) {
-        let sample_us = (now_ms - received_ms).min(MAX_ROUND_MS) * 1_000;
-        let weight = if sample_us > self.round_us { 2 } else { 8 };
-        self.round_us = (self.round_us * (weight - 1) + sample_us) / weight;
-        let rise_us = (now_ms - self.certified_ms) * BASELINE_RISE_US_PER_MS;
-        self.baseline_us = self.round_us.min(self.baseline_us + rise_us);
-        self.expected_count = self.certified_batch_count.clamp(batch_count * 2 / 3, batch_count);
-        (self.certified_ms, self.certified_batch_count) = (now_ms, batch_count);
-        self.has_endorsed_since_certificate = false;
-        let is_busy = batch_count >= BUSY_BATCH_COUNT;
-        self.next_certificate_by_ms = if is_busy { now_ms + self.get_timeout_ms() / 2 } else { 0 };
-    }
-
-    /// Returns whether the latest certificate's aggregator has stretched the rounds, and if so takes
-    /// most of that back. Otherwise a Byzantine member could lengthen the timeouts that are meant to catch it.
-    ///
-    /// The cause may be load instead. So each validation doubles the baseline, and after two in a row
-    /// the longer rounds are accepted.
-    pub fn detect_stall(&mut self) -> bool {
-        let min_timeout_us = self.min_timeout_ms * 1_000;
-        let is_stalling = self.round_us > min_timeout_us.max(STALL_FACTOR * self.baseline_us);
-        if is_stalling {
-            self.baseline_us = (2 * self.baseline_us).max(min_timeout_us / 2);
-            self.round_us = self.baseline_us;
-        }
-        is_stalling
+    /// Returns whether an aggregator is likely to be bundling at every tick.
+    pub fn is_ticking(&self, now_ms: u64) -> bool {
+        now_ms < self.ticking_until_ms
     }
 
     /// Returns until when the latest certificate shows that an aggregator is serving many payers.
     pub fn get_busy_until_ms(&self) -> u64 {
-        let is_busy = self.certified_batch_count >= BUSY_BATCH_COUNT;
-        if is_busy { self.certified_ms + self.get_timeout_ms() } else { 0 }
-    }
-
-    /// Returns whether a bundle of `batch_count` holds only stragglers from a busy aggregator's wave.
-    /// If its certificate set the pace, the next bundle would leave without most of that wave.
-    pub fn is_minor_bundle(&self, now_ms: u64, batch_count: usize) -> bool {
-        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.certified_batch_count
-    }
-
-    /// Returns when a payer stops waiting for the next certificate and builds a batch anyway. A batch built
-    /// between certificates costs a sync of its own, is likely to miss the next bundle, and then
-    /// holds back the payments behind it for a whole cycle.
-    pub fn get_build_time_ms(&self) -> u64 {
-        self.next_certificate_by_ms
-    }
-
-    /// Returns when an aggregator stops waiting for the wave, however little of it has arrived.
-    pub fn get_launch_deadline_ms(&self) -> u64 {
-        self.certified_ms + self.get_round_ms() * 3 / 2
-    }
-
-    /// Returns when an aggregator with `queued_count` batches, the last of which arrived at
-    /// `last_arrival_ms`, stops waiting for the wave that follows a certificate.
-    pub fn get_launch_time_ms(&self, queued_count: usize, last_arrival_ms: u64) -> u64 {
-        let (latest_ms, batch_count) = (self.get_launch_deadline_ms(), self.expected_count);
-        if 4 * queued_count < 3 * batch_count {
-            return latest_ms;
-        }
-        // Every member is idle during this pause, so it shrinks as the wave nears its previous size:
-        // from an eighth of a round with a quarter of the batches missing, to a 32nd with none.
-        let missing_count = batch_count.saturating_sub(queued_count) as u64;
-        let pause_32nds = 1 + 12 * missing_count / batch_count.max(1) as u64;
-        latest_ms.min(last_arrival_ms + self.get_round_ms() * pause_32nds / 32)
+        self.busy_until_ms
     }
 }
 
@@ -160,25 +237,39 @@ impl Pacemaker {
 mod tests {
     use super::*;
 
-    /// Returns the number of stalls in 50 consecutive rounds of `round_ms`.
-    fn count_stalls(pacemaker: &mut Pacemaker, round_ms: u64) -> usize {
-        let run_round = |_: &u32| {
-            let received_ms = pacemaker.certified_ms;
-            pacemaker.handle_certificate(received_ms + round_ms, received_ms, 1);
-            pacemaker.detect_stall()
-        };
-        (0..50).filter(run_round).count()
+    const UNIFORM: RoundTrips =
+        RoundTrips { quorum_ms: 80, base_quorum_ms: 80, base_spare_quorum_ms: 80 };
+
+    fn run_rounds(pacemaker: &mut Pacemaker, aggregator: u32, round_ms: u64) -> u64 {
+        (0..50).for_each(|_| pacemaker.handle_round(AccountId(aggregator), round_ms));
+        pacemaker.get_round_ms()
     }
 
     #[test]
-    fn sudden_long_rounds_are_a_stall_at_most_twice() {
+    fn interval_grows_with_the_own_commits_but_not_with_a_slow_aggregator() {
         let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
-        assert_eq!(
-            [20, 390, 20, 800].map(|round_ms| count_stalls(&mut pacemaker, round_ms)),
-            [0, 0, 0, 2]
-        );
-        assert!(pacemaker.get_timeout_ms() > 3_000);
-        // A network that is slow from the start has no stall.
-        assert_eq!(count_stalls(&mut Pacemaker::new(&Tuning::default(), 300), 700), 0);
+        pacemaker.set_round_trips(UNIFORM);
+        for (aggregator, round_ms, commit_ms, expected_ms) in
+            [(1, 85, 10, 100..=100), (2, 800, 10, 100..=112), (3, 250, 60, 340..=342)]
+        {
+            (0..50).for_each(|_| pacemaker.handle_commit(commit_ms));
+            run_rounds(&mut pacemaker, aggregator, round_ms);
+            assert!(
+                expected_ms.contains(&pacemaker.get_interval_ms()),
+                "{}",
+                pacemaker.get_interval_ms()
+            );
+        }
+    }
+
+    #[test]
+    fn long_rounds_count_only_once_other_aggregators_or_own_commits_confirm_them() {
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
+        pacemaker.set_round_trips(UNIFORM);
+        let rounds_ms = [(1, 100), (2, 700), (3, 700), (4, 700), (5, 700), (6, 100), (7, 700)]
+            .map(|(aggregator, round_ms)| run_rounds(&mut pacemaker, aggregator, round_ms) / 10);
+        assert_eq!(rounds_ms, [10, 15, 15, 15, 70, 10, 15]);
+        (0..50).for_each(|_| pacemaker.handle_commit(200));
+        assert_eq!(pacemaker.get_round_ms(), 700);
     }
 }

@@ -6,7 +6,8 @@ use kupari_types::{AccountId, Batch, Head, Header};
 
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-pub(crate) use crate::safety::{ChainValidation, Refusal, Validation};
+use crate::safety::EndorsementPermit;
+pub(crate) use crate::safety::{ChainValidation, PartialEndorsement, Refusal, Validation};
 use crate::step::Step;
 use crate::step::gate::Action;
 
@@ -43,25 +44,50 @@ pub(crate) fn endorse_bundle(
 ) -> Result<(), Refusal> {
     #[cfg(test)]
     VALIDATED_COUNT.set(VALIDATED_COUNT.get() + batches.len());
-    // The member's own aggregator has verified each signature on arrival.
-    let verify_signatures = |batches: &[Arc<Batch>]| {
-        aggregator == step.member
-            || chain.preverifier.verify_signatures(step, batches.iter().map(Arc::as_ref))
-    };
-    let voter = chain.get_voter(step);
-    let permit = voter.permit_endorsement(
+    let permit = chain.get_voter(step).permit_endorsement(
         batches,
         |header| find_applied(chain, header),
-        verify_signatures,
+        |batches| verify_signatures(step, chain, aggregator, batches),
     )?;
-    for (payer, limit) in voter.list_new_layout_limits(&permit) {
+    record_locks(step, chain, &permit);
+    step.after_commit(Action::Endorse { aggregator, permit });
+    Ok(())
+}
+
+/// Locks the batches of the payers that the member could endorse, and signs nothing.
+pub(crate) fn lock_endorsable_payers(
+    step: &mut Step,
+    chain: &Chain,
+    aggregator: AccountId,
+    batches: &[Arc<Batch>],
+) -> Result<PartialEndorsement, Refusal> {
+    let partial = chain.get_voter(step).permit_partial_endorsement(
+        batches,
+        |header| find_applied(chain, header),
+        |batches| verify_signatures(step, chain, aggregator, batches),
+    )?;
+    partial.permit.iter().for_each(|permit| record_locks(step, chain, permit));
+    Ok(partial)
+}
+
+fn verify_signatures(
+    step: &Step,
+    chain: &Chain,
+    aggregator: AccountId,
+    batches: &[Arc<Batch>],
+) -> bool {
+    // The member's own aggregator has verified each signature on arrival.
+    aggregator == step.member
+        || chain.preverifier.verify_signatures(step, batches.iter().map(Arc::as_ref))
+}
+
+fn record_locks(step: &mut Step, chain: &Chain, permit: &EndorsementPermit) {
+    for (payer, limit) in chain.get_voter(step).list_new_layout_limits(permit) {
         step.record(ChainRecord::LimitSortedLayout(payer, limit));
     }
     if !permit.new_locks().is_empty() {
         step.record(ChainRecord::create_lock(permit.new_locks().iter().cloned()));
     }
-    step.after_commit(Action::Endorse { aggregator, permit });
-    Ok(())
 }
 
 /// Returns, without reading payments, whether an endorser would find one of `batches` [`Validation::Behind`].

@@ -51,7 +51,7 @@ pub(crate) fn is_chain_sealed(step: &Step) -> bool {
 }
 
 fn is_stuck(step: &Step, chain: &Chain, header: &Header, age_ms: u64) -> bool {
-    let is_split = chain.conflicts.is_suspect(header, step.now_ms());
+    let is_split = chain.conflicts.is_suspect(header.payer, header.index - 1, step.now_ms());
     !is_chain_sealed(step)
         && (is_split && age_ms >= SPLIT_TIMEOUT_MS
             || step.state().recovery().is_some() && age_ms >= RECOVERY_TIMEOUT_MS)

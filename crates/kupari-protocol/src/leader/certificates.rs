@@ -43,8 +43,10 @@ impl Leader {
             && let Some((from, message)) = self.certificates.messages.front()
         {
             let (step, now_ms) = (&self.step, self.step.now_ms());
-            if let PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, .. }) =
-                message
+            if let PeerMessage::Aggregation(
+                AggregationMessage::Certificate { certificate, .. }
+                | AggregationMessage::CollectedCertificate { certificate, .. },
+            ) = message
                 && !step.peers.is_banned(*from, now_ms)
                 && step.peers.verification_us.get_ready_ms(*from, 0) <= now_ms
                 && self.aggregation.endorser.awaits_certificate(step, &certificate.root)

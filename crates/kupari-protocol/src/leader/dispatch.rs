@@ -72,7 +72,13 @@ impl Leader {
         if get_encoded_size(&message) > bound.max_bytes {
             self.step.ban(from, "message is too large for its type");
         } else if from != self.step.member
-            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. }))
+            && matches!(
+                message,
+                PeerMessage::Aggregation(
+                    AggregationMessage::Certificate { .. }
+                        | AggregationMessage::CollectedCertificate { .. }
+                )
+            )
         {
             self.queue_certificate(from, message);
         } else {
@@ -151,12 +157,7 @@ impl Leader {
                     message,
                     AggregationMessage::Bundle(_) | AggregationMessage::BundleNotice(..)
                 ) {
-                    self.payer.submitter.handle_aggregator_progress(
-                        step,
-                        &self.aggregation.pacemaker,
-                        &self.aggregation.ranking,
-                        from,
-                    );
+                    self.payer.submitter.handle_aggregator_progress(step.now_ms(), from);
                 }
                 match self.aggregation.handle_message(step, &mut self.chain, from, message)? {
                     Some(AggregationEvent::BundleRequested(bundle)) => {
@@ -165,8 +166,16 @@ impl Leader {
                     Some(AggregationEvent::BundleCopy(bundle)) => {
                         self.handle_relayed_bundle(&bundle)
                     }
-                    Some(AggregationEvent::Certified(outcome)) => {
-                        self.handle_certificate(from, outcome)
+                    Some(AggregationEvent::Certified(outcome)) => self.handle_certificate(outcome),
+                    Some(AggregationEvent::Queued { index, report }) => {
+                        let pacemaker = &self.aggregation.pacemaker;
+                        self.payer.submitter.handle_report(
+                            step.now_ms(),
+                            pacemaker,
+                            from,
+                            index,
+                            report,
+                        )
                     }
                     None => {}
                 }
@@ -221,9 +230,9 @@ impl Leader {
         }
     }
 
-    fn handle_certificate(&mut self, aggregator: AccountId, outcome: CertificateOutcome) {
-        let CertificateOutcome { certified, has_honest_payer, sets_pace } = outcome;
-        let CertifiedBundle { bundle, certificate, change, .. } = certified;
+    fn handle_certificate(&mut self, outcome: CertificateOutcome) {
+        let CertificateOutcome { certified, has_honest_payer } = outcome;
+        let CertifiedBundle { aggregator, bundle, certificate, change, .. } = certified;
         self.handle_cut_change(change);
         let (step, Aggregation { pacemaker, ranking, .. }) = (&self.step, &self.aggregation);
         if !bundle.batches.iter().all(|batch| step.is_applied(batch)) {
@@ -237,7 +246,6 @@ impl Leader {
         if [aggregator, ranking.select_aggregator(step)].contains(&step.member) {
             self.jobs.set_busy_until(pacemaker.get_busy_until_ms());
         }
-        self.payer.submitter.handle_certificate(aggregator, sets_pace);
-        self.payer.submitter.handle_aggregator_progress(step, pacemaker, ranking, aggregator);
+        self.payer.submitter.handle_aggregator_progress(step.now_ms(), aggregator);
     }
 }

@@ -15,6 +15,9 @@ impl Leader {
         for &(peer, round_trip_ms) in round_trips_ms {
             self.aggregation.ranking.topology.set_round_trip(peer, round_trip_ms);
         }
+        let round_trips =
+            self.aggregation.ranking.topology.measure_round_trips(&step.membership.committee);
+        self.aggregation.pacemaker.set_round_trips(round_trips);
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
         let requests = &self.catch_up.cut_sync.requests;

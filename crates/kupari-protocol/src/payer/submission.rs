@@ -1,4 +1,9 @@
 //! Decides where and when the member's signed batches are submitted and retried.
+//!
+//! A payer stays with one aggregator, and resends its window when it moves. If a batch is late, the
+//! payer moves to the next one in the ranking, and also submits to the owner of each backup slot until
+//! that batch is certified. So further bad aggregators cost a batch one slot each, and not a timeout.
+//! If that fails too, the payer collects its own quorum, which no f members can prevent.
 
 use std::sync::Arc;
 
@@ -7,60 +12,50 @@ use kupari_types::{AccountId, Batch, Header};
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::pacemaker::Pacemaker;
+use crate::chain::pacemaker::ticks::{TickReport, TickTracker};
 use crate::chain::seals::is_chain_sealed;
 use crate::message::AggregationMessage;
 use crate::step::Step;
 
-/// Short enough for a payer to be back within 5 s of the end of an outage.
-const MAX_HEDGE_MS: u64 = 4_000;
-/// A batch that just misses a bundle sees it, its certificate and the next bundle before its own
-/// certificate. An aggregator that needs more steps than that is passing the batch over.
-const MAX_EXTENSION_COUNT: u32 = 3;
-/// While other payers' batches get certified, every third attempt collects its own quorum.
-const SELF_ATTEMPT_PERIOD_IF_CENSORED: u32 = 3;
-/// While none do, every payer is retrying, and 300 bundles at once would overload the network.
-const SELF_ATTEMPT_PERIOD: u32 = 8;
-
-/// The attempts to get the first outstanding batch certified.
-struct Attempt {
+/// The aggregator that has the outstanding batches.
+struct Primary {
     aggregator: AccountId,
-    attempt_count: u32,
-    retry_ms: u64,
-    /// The first attempt's `retry_ms`, without its extensions.
-    unextended_retry_ms: u64,
-    /// How often the timeout of the present aggregator has been extended.
-    extension_count: u32,
-    has_seen_certificate: bool,
-    /// Only one retry goes to a busy aggregator, because Byzantine members can keep each other busy.
-    has_tried_busy_aggregator: bool,
-    /// Since when the batch has been out while a quorum could have endorsed it.
-    waiting_since_ms: u64,
+    since_ms: u64,
+    /// The time of its latest message as an aggregator.
+    heard_ms: u64,
+    /// The index and the build time of each batch that went to it first, until it has answered.
+    unanswered: Vec<(u64, u64)>,
 }
 
-impl Attempt {
-    fn new(step: &mut Step, pacemaker: &Pacemaker, aggregator: AccountId) -> Self {
-        let retry_ms = step.schedule(pacemaker.get_timeout_ms());
-        Self {
-            aggregator,
-            attempt_count: 1,
-            retry_ms,
-            unextended_retry_ms: retry_ms,
-            extension_count: 0,
-            has_seen_certificate: false,
-            has_tried_busy_aggregator: false,
-            waiting_since_ms: step.now_ms(),
-        }
-    }
+/// The attempts beside the primary to get a late batch certified.
+struct Backup {
+    /// The latest batch that was outstanding when they began. They end with its certificate.
+    last_index: u64,
+    started_ms: u64,
+    /// On the ledger's clock.
+    slot_start_ms: Option<u64>,
+    solo_round_ms: u64,
+    solo_round_count: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct Submitter {
     /// The signed batches above the member's head. Each extends the one before, and the first the head.
     batches: Vec<Arc<Batch>>,
-    /// Present unless `batches` is empty.
-    attempt: Option<Attempt>,
-    /// Whether a certificate arrived in this step, so that a new batch would share its sync.
-    is_cycle_start: bool,
+    /// When each of `batches` was first submitted.
+    submitted_times_ms: Vec<u64>,
+    /// Since when the first batch has been the first while a quorum could have endorsed it.
+    waiting_since_ms: u64,
+    primary: Option<Primary>,
+    backup: Option<Backup>,
+    ticks: TickTracker,
+    /// When the next batch is built, while there is something to batch.
+    build_ms: Option<u64>,
+    /// When the latest batch was due.
+    due_ms: Option<u64>,
+    /// When the latest submitted batch was built.
+    built_ms: u64,
+    is_solo_round_due: bool,
 }
 
 impl Submitter {
@@ -70,67 +65,82 @@ impl Submitter {
 
     /// Returns the first uncertified header, and for how long a quorum could have endorsed it.
     pub fn get_outstanding(&self, now_ms: u64) -> Option<(&Header, u64)> {
-        Some((self.batches.first()?.header(), now_ms - self.attempt.as_ref()?.waiting_since_ms))
+        Some((self.batches.first()?.header(), now_ms - self.waiting_since_ms))
     }
 
     /// Returns whether the first outstanding batch has outlasted several aggregators.
     pub fn is_stalled(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| attempt.attempt_count > 3)
+        self.backup.as_ref().is_some_and(|backup| backup.solo_round_count > 0)
     }
 
     /// Returns whether to build the next batch in this step, and otherwise schedules the step that does.
     /// The payer calls it only if it has something to batch and room in its window.
     pub fn is_batch_due(&mut self, step: &mut Step, pacemaker: &Pacemaker) -> bool {
-        self.is_cycle_start || step.poll_deadline(pacemaker.get_build_time_ms())
+        let now_ms = step.now_ms();
+        let is_idle = self.batches.is_empty() && !pacemaker.is_ticking(now_ms);
+        // A link that cannot carry the bundles cannot carry a window to every aggregator either.
+        if pacemaker.is_overloaded() && !self.batches.is_empty() {
+            return false;
+        }
+        let build_ms = *self.build_ms.get_or_insert_with(|| {
+            let interval_ms = pacemaker.get_interval_ms();
+            // Each slot's bundle repeats all uncertified batches, so fewer are built meanwhile.
+            if self.backup.is_some() {
+                return self.built_ms + 2 * interval_ms;
+            }
+            let earliest_ms = (now_ms + 1).max(self.built_ms + interval_ms / 3);
+            self.ticks.find_build_time_ms(earliest_ms).unwrap_or(self.built_ms + interval_ms)
+        });
+        let is_due = is_idle || step.poll_deadline(build_ms);
+        if is_due {
+            (self.build_ms, self.due_ms) = (None, Some(now_ms));
+        }
+        is_due
     }
 
     /// Submits a signed `batch` that extends the outstanding ones.
-    pub fn submit_batch(
-        &mut self,
-        step: &mut Step,
-        pacemaker: &Pacemaker,
-        ranking: &Ranking,
-        batch: Arc<Batch>,
-    ) {
-        let attempt = self.attempt.get_or_insert_with(|| {
-            let aggregator = ranking.select_aggregator(step);
-            Attempt::new(step, pacemaker, aggregator)
-        });
-        step.send(attempt.aggregator, AggregationMessage::Submit(batch.clone()));
+    pub fn submit_batch(&mut self, step: &mut Step, ranking: &Ranking, batch: Arc<Batch>) {
+        self.follow_ranking(step, ranking);
+        if self.batches.is_empty() {
+            self.waiting_since_ms = step.now_ms();
+        }
+        let due_ms = self.due_ms.take();
+        self.built_ms = due_ms.unwrap_or(step.now_ms());
+        if let Some(primary) = &mut self.primary {
+            let first_index = self.batches.first().unwrap_or(&batch).header().index;
+            primary.unanswered.retain(|&(index, _)| index >= first_index);
+            primary.unanswered.extend(due_ms.map(|due_ms| (batch.header().index, due_ms)));
+            step.send(primary.aggregator, AggregationMessage::Submit(batch.clone()));
+        }
         self.batches.push(batch);
+        self.submitted_times_ms.push(step.now_ms());
+        step.wake_at(0);
     }
 
-    /// Notes a bundle or certificate from `aggregator`, which may have been passed the batch.
-    pub fn handle_aggregator_progress(
-        &mut self,
-        step: &Step,
-        pacemaker: &Pacemaker,
-        ranking: &Ranking,
-        aggregator: AccountId,
-    ) {
-        if let Some(attempt) = &mut self.attempt
-            && attempt.extension_count < MAX_EXTENSION_COUNT
-            && (attempt.aggregator == aggregator
-                || aggregator == ranking.select_aggregator(step)
-                || attempt.attempt_count > 1 && ranking.is_expected(step, aggregator))
-        {
-            attempt.extension_count += 1;
-            let retry_ms = step.now_ms() + pacemaker.get_timeout_ms();
-            attempt.retry_ms = attempt.retry_ms.max(retry_ms);
+    /// Notes a message that shows `aggregator` to be at work.
+    pub fn handle_aggregator_progress(&mut self, now_ms: u64, aggregator: AccountId) {
+        if let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator) {
+            primary.heard_ms = now_ms;
         }
     }
 
-    pub fn handle_certificate(&mut self, aggregator: AccountId, is_cycle_start: bool) {
-        self.is_cycle_start |= is_cycle_start;
-        if let Some(attempt) = &mut self.attempt {
-            attempt.has_seen_certificate = true;
-            // If this certificate lacks the batch too, the extensions of the timeout are revoked.
-            if attempt.attempt_count == 1
-                && attempt.aggregator == aggregator
-                && attempt.extension_count == MAX_EXTENSION_COUNT
-            {
-                attempt.retry_ms = attempt.unextended_retry_ms;
-            }
+    /// Takes the answer of `aggregator` to the batch at `index`.
+    pub fn handle_report(
+        &mut self,
+        now_ms: u64,
+        pacemaker: &Pacemaker,
+        aggregator: AccountId,
+        index: u64,
+        report: TickReport,
+    ) {
+        let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator) else {
+            return;
+        };
+        primary.heard_ms = now_ms;
+        if let Some((_, built_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next() {
+            self.ticks.handle_report(now_ms, built_ms, report, 2 * pacemaker.get_interval_ms());
+            // The new phase applies to the next batch, unless that is about to be built.
+            self.build_ms.take_if(|build_ms| *build_ms > now_ms + pacemaker.get_interval_ms() / 4);
         }
     }
 
@@ -142,72 +152,126 @@ impl Submitter {
         pacemaker: &Pacemaker,
         ranking: &mut Ranking,
     ) {
-        if !self.batches.first().is_some_and(|batch| step.is_applied(batch)) {
-            return self.retry_if_due(step, chain, pacemaker, ranking);
+        self.drop_decided_batches(step);
+        if self.batches.is_empty() {
+            return;
         }
-        let head_digest = step.state().cut().get_head_digest(step.member);
+        let now_ms = step.now_ms();
+        if !step.has_quorum_connected() || chain.get_endorsement_blocker(step).is_some() {
+            self.waiting_since_ms = now_ms;
+        }
+        if !step.has_quorum_connected() || is_chain_sealed(step) {
+            // No aggregator is to blame. The window is resent once the links are back.
+            self.submitted_times_ms.fill(now_ms);
+            (self.primary, self.backup) = (None, None);
+            return;
+        }
+        let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
+        self.follow_ranking(step, ranking);
+        if self.backup.is_none()
+            && (is_primary_late
+                || step.poll_deadline(self.submitted_times_ms[0] + pacemaker.get_timeout_ms()))
+        {
+            self.backup = self.batches.last().map(|last| Backup {
+                last_index: last.header().index,
+                started_ms: now_ms,
+                slot_start_ms: None,
+                solo_round_ms: now_ms + pacemaker.get_solo_round_delay_ms(0),
+                solo_round_count: 0,
+            });
+        }
+        self.advance_backup(step, chain, pacemaker, ranking);
+    }
+
+    /// Returns the batches for which the member must now collect its own quorum.
+    pub fn take_solo_batches(&mut self) -> Vec<Arc<Batch>> {
+        let is_due = std::mem::take(&mut self.is_solo_round_due);
+        if is_due { self.batches.clone() } else { Vec::new() }
+    }
+
+    fn drop_decided_batches(&mut self, step: &Step) {
+        if !self.batches.first().is_some_and(|batch| step.is_applied(batch)) {
+            return;
+        }
+        let cut = step.state().cut();
+        let head_digest = cut.get_head_digest(step.member);
         let child = self.batches.iter().position(|batch| batch.header().previous == *head_digest);
-        self.batches.drain(..child.unwrap_or(self.batches.len()));
-        self.is_cycle_start = true;
-        let attempt = self.attempt.take().filter(|_| !self.batches.is_empty());
-        self.attempt = attempt.map(|attempt| Attempt::new(step, pacemaker, attempt.aggregator));
+        let decided_count = child.unwrap_or(self.batches.len());
+        self.batches.drain(..decided_count);
+        self.submitted_times_ms.drain(..decided_count);
+        self.backup
+            .take_if(|backup| child.is_none() || backup.last_index <= cut.get_index(step.member));
+        self.waiting_since_ms = step.now_ms();
     }
 
-    pub fn finish_step(&mut self) {
-        self.is_cycle_start = false;
+    /// Leaves the primary and returns true, if it is silent or has had the first batch for too long.
+    fn poll_primary_timeout(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        ranking: &mut Ranking,
+    ) -> bool {
+        let Some(primary) = &self.primary else { return false };
+        let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
+        let silence_ms = sent_ms.max(primary.heard_ms) + pacemaker.get_silence_timeout_ms();
+        // In an outage every aggregator is late, and all payers resend their windows to each.
+        let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
+            pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
+        });
+        let is_late =
+            step.poll_deadline(silence_ms.min(sent_ms + pacemaker.get_timeout_ms()) + backoff_ms);
+        if is_late {
+            ranking.mark_late(step, primary.aggregator);
+            self.primary = None;
+        }
+        is_late
     }
 
-    /// Resends the same bytes to the next aggregator, if the present one is late or gone.
-    fn retry_if_due(
+    /// Moves the outstanding batches to the selected aggregator, unless they are there.
+    fn follow_ranking(&mut self, step: &mut Step, ranking: &Ranking) {
+        let aggregator = ranking.select_aggregator(step);
+        if self.primary.as_ref().is_none_or(|primary| primary.aggregator != aggregator) {
+            self.primary = Some(Primary {
+                aggregator,
+                since_ms: step.now_ms(),
+                heard_ms: 0,
+                unanswered: Vec::new(),
+            });
+            self.ticks.change_aggregator();
+            send_batches(step, aggregator, &self.batches);
+            step.wake_at(0);
+        }
+    }
+
+    fn advance_backup(
         &mut self,
         step: &mut Step,
         chain: &Chain,
         pacemaker: &Pacemaker,
-        ranking: &mut Ranking,
+        ranking: &Ranking,
     ) {
-        let timeout_ms = pacemaker.get_timeout_ms();
-        let Some(attempt) = &mut self.attempt else { return };
-        if !step.has_quorum_connected() || chain.get_endorsement_blocker(step).is_some() {
-            attempt.waiting_since_ms = step.now_ms();
+        let Some(backup) = &mut self.backup else { return };
+        let slot_ms = pacemaker.get_slot_ms(step.now_ms() - backup.started_ms);
+        let time_ms = ranking.get_time_ms(step);
+        let slot_start_ms = time_ms - time_ms % slot_ms;
+        step.schedule(slot_ms - time_ms % slot_ms);
+        // Every aggregator that has the proof excludes such a payer.
+        let is_excluded = chain.has_conflicting_headers(step, step.member);
+        if backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms) && !is_excluded {
+            let owner = ranking.get_slot_owner(step, slot_start_ms);
+            send_batches(step, owner, &self.batches);
         }
-        if is_chain_sealed(step) {
-            return;
+        if is_excluded && backup.solo_round_count == 0 || step.poll_deadline(backup.solo_round_ms) {
+            backup.solo_round_count += 1;
+            backup.solo_round_ms =
+                step.schedule(pacemaker.get_solo_round_delay_ms(backup.solo_round_count));
+            self.is_solo_round_due = true;
         }
-        if !step.has_quorum_connected() {
-            // No aggregator is to blame. Retry soon after the links are back.
-            attempt.retry_ms = step.now_ms() + step.tuning.min_hedge_ms;
-            return;
-        }
-        let is_late =
-            attempt.aggregator == step.member || ranking.is_usable(step, attempt.aggregator);
-        if is_late {
-            if !step.poll_deadline(attempt.retry_ms) {
-                return;
-            }
-            ranking.mark_late(step, attempt.aggregator);
-        }
-        let busy_aggregator = ranking
-            .find_busy_aggregator(step)
-            .filter(|&busy| !attempt.has_tried_busy_aggregator && busy != attempt.aggregator);
-        attempt.has_tried_busy_aggregator |= busy_aggregator.is_some();
-        // A busy aggregator does not replace an attempt to collect the quorum, but only precedes it.
-        if is_late && (busy_aggregator.is_none() || attempt.attempt_count == 1) {
-            attempt.attempt_count += 1;
-        }
-        let period = match attempt.has_seen_certificate {
-            true => SELF_ATTEMPT_PERIOD_IF_CENSORED,
-            false => SELF_ATTEMPT_PERIOD,
-        };
-        attempt.aggregator =
-            busy_aggregator.unwrap_or_else(|| match attempt.attempt_count % period {
-                0 => step.member,
-                _ => ranking.select_aggregator(step),
-            });
-        attempt.extension_count = 0;
-        let backoff_ms = timeout_ms << (attempt.attempt_count / 3).min(4);
-        attempt.retry_ms = step.schedule(backoff_ms.min(MAX_HEDGE_MS));
-        for batch in &self.batches {
-            step.send(attempt.aggregator, AggregationMessage::Submit(batch.clone()));
-        }
+    }
+}
+
+fn send_batches(step: &mut Step, aggregator: AccountId, batches: &[Arc<Batch>]) {
+    for batch in batches {
+        step.send(aggregator, AggregationMessage::Submit(batch.clone()));
     }
 }

@@ -94,14 +94,7 @@ impl<R: Rng> Corrupter<'_, R> {
             );
             let mut is_dropped = false;
             match behavior {
-                Behavior::Silence
-                    if !matches!(
-                        message,
-                        PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. })
-                    ) =>
-                {
-                    is_dropped = true;
-                }
+                Behavior::Silence => is_dropped = true,
                 Behavior::Withhold if is_aggregating && self.rng.random_bool(0.3) => {
                     is_dropped = true;
                 }

@@ -44,44 +44,6 @@ fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
 }
 
 #[test]
-fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
-    let mut config = create_config(43, 1);
-    config.members.iter_mut().for_each(|member| member.node_count = 1);
-    let mut simulation = start_network(config)?;
-    let honest_members: Vec<_> = simulation.iter_honest_members().collect();
-    let (&laggard, others) = honest_members.split_last().expect("there are honest members");
-    // The laggard cannot check the Byzantine member's second batch, because it never gets the first.
-    let largest_bundle = Rc::new(Cell::new(0));
-    let largest = largest_bundle.clone();
-    simulation.set_filter(move |_, to, message| {
-        if let PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) = message {
-            largest.set(largest.get().max(bundle.batches.len()));
-        }
-        to != laggard || !matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(_)))
-    });
-    let opening = simulation.propose_next_batch(&[], others)?;
-    simulation.reveal_certificate(&opening, others)?;
-    let cut = simulation.checker.chains.cut().clone();
-    let signed = simulation.create_batch(&cut, BYZANTINE, &[(laggard, 5)]).signed().clone();
-    let forged = Batch::new(signed, PaymentList::new([(laggard, 6)]));
-    simulation.send_as_member(
-        BYZANTINE,
-        &[laggard],
-        PeerMessage::Aggregation(AggregationMessage::Submit(forged.into())),
-    );
-    largest_bundle.set(0);
-    for _ in 0..30 {
-        for &payer in others {
-            let index = simulation.groups[payer.index()].client.add_payment(laggard, 1);
-            simulation.submit_payments(payer.index(), &[index]);
-        }
-        simulation.run_for(10)?;
-    }
-    assert!(largest_bundle.get() >= 16, "no aggregator was busy, so nothing was passed to one");
-    simulation.finish()
-}
-
-#[test]
 fn locked_header_with_other_payments_does_not_get_an_honest_aggregator_banned() -> Outcome {
     let aggregator = AccountId(1);
     let mut simulation = start_network(create_config(4, 1))?;
@@ -191,16 +153,16 @@ fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Ou
 
 #[test]
 fn proven_double_spender_aborts_no_shared_bundle() -> Outcome {
-    assert_batch_with_conflicting_header_is_bundled_apart(&[(AccountId(1), 2)])
+    assert_batch_with_conflicting_header_is_excluded(&[(AccountId(1), 2)])
 }
 
 #[test]
 fn batch_whose_conflicting_header_is_a_skip_aborts_no_shared_bundle() -> Outcome {
-    assert_batch_with_conflicting_header_is_bundled_apart(&[])
+    assert_batch_with_conflicting_header_is_excluded(&[])
 }
 
 /// The aggregator locks one batch of [`BYZANTINE`], and the others lock one with `conflicting header_payments`.
-fn assert_batch_with_conflicting_header_is_bundled_apart(
+fn assert_batch_with_conflicting_header_is_excluded(
     conflicting_payments: &[(AccountId, u64)],
 ) -> Outcome {
     let mut config = create_config(10, 1);
@@ -233,13 +195,13 @@ fn assert_batch_with_conflicting_header_is_bundled_apart(
         }
         simulation.run_for(10)?;
     }
-    assert_eq!(largest_count.get(), 1);
+    assert_eq!(largest_count.get(), 0);
     Ok(())
 }
 
 /// Every honest member is needed for a quorum, and one of them never gets the parent of a valid batch.
 #[test]
-fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
+fn batch_that_one_needed_member_cannot_endorse_is_omitted() -> Outcome {
     // Without any objection, only the payers' own bundles get through.
     for (max_direct_bytes, has_deferrals, timeout_ms) in
         [(1 << 20, true, 2_000), (0, true, 2_000), (1 << 20, false, 10_000)]
@@ -288,24 +250,40 @@ fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
     Ok(())
 }
 
-/// The first aggregator ignores one payer, and takes its batches when the next one passes them back.
+impl Simulation {
+    /// Has `payers` pay every `step_ms`. Returns how often the chain of the first stands still for 250 ms,
+    /// which is less than any timeout.
+    fn count_stalls(
+        &mut self,
+        payers: &[AccountId],
+        step_count: u64,
+        step_ms: u64,
+    ) -> Outcome<usize> {
+        let mut indexes = Vec::new();
+        for _ in 0..step_count {
+            self.submit_payment_from_each(payers);
+            self.run_for(step_ms)?;
+            indexes.push(self.get_certified_index(payers[0]));
+        }
+        Ok(indexes.chunk_by(u64::eq).filter(|run| run.len() as u64 * step_ms >= 250).count())
+    }
+}
+
+fn is_submission(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
+}
+
+/// The first aggregator ignores one payer, and keeps certifying the others' batches.
 #[test]
 fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
-    let ranking = rank_aggregators(&simulation.membership);
-    let (censor, payer, ignored_count) = (ranking[0], ranking[5], Rc::new(Cell::new(0)));
-    let count = ignored_count.clone();
+    let mut ranking = rank_aggregators(&simulation.membership);
+    let (censor, payer) = (ranking[0], ranking[5]);
     simulation.set_filter(move |from, to, message| {
-        let is_ignored = (from, to) == (payer, censor)
-            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)));
-        count.update(|count| count + usize::from(is_ignored));
-        !is_ignored
+        (from, to) != (payer, censor) || !is_submission(message)
     });
-    for _ in 0..400 {
-        simulation.submit_payment_from_each(&ranking);
-        simulation.run_for(10)?;
-    }
-    assert_eq!(ignored_count.get(), 3);
+    ranking.rotate_left(5);
+    assert_eq!(simulation.count_stalls(&ranking, 400, 10)?, 3);
     simulation.finish()
 }
 
@@ -319,25 +297,14 @@ fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
     let next_members = Vec::from_iter(ranking.iter().copied().cycle().skip(turn % 20).take(7));
     let (silent, payer) = (next_members[5], next_members[6]);
     next_members[1..5].iter().for_each(|&member| simulation.crash_member(member));
-    let ignored_count = Rc::new(Cell::new(0));
-    let count = ignored_count.clone();
-    simulation.set_filter(move |from, to, message| {
-        let is_ignored = to == silent
-            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)));
-        count.update(|count| count + usize::from(is_ignored && from == payer));
-        !is_ignored
-    });
-    for _ in 0..140 {
-        simulation.submit_payment_from_each(&[payer, next_members[0]]);
-        simulation.run_for(50)?;
-    }
-    assert_eq!(ignored_count.get(), 1);
+    simulation.set_filter(move |_, to, message| to != silent || !is_submission(message));
+    assert_eq!(simulation.count_stalls(&[payer, next_members[0]], 140, 50)?, 1);
     Ok(())
 }
 
 /// The first three aggregators are silent. Most payers have found the fourth when the others start.
 #[test]
-fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums() -> Outcome {
+fn late_payers_converge_on_the_aggregator_that_serves_the_others() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
     let ranking = rank_aggregators(&simulation.membership);
     let (silent_members, aggregators) = (ranking[..3].to_vec(), Rc::new(RefCell::new(Vec::new())));
@@ -346,13 +313,12 @@ fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums(
         if matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. })) {
             senders.borrow_mut().push(from);
         }
-        !(silent_members.contains(&to)
-            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_))))
+        !(silent_members.contains(&to) && is_submission(message))
     });
     // The fourth aggregator does not pay, so no timeout tells it that the first three are silent.
-    for payers in [&ranking[4..30], &ranking[4..]] {
+    for (payers, step_count) in [(&ranking[4..30], 80), (&ranking[4..], 40), (&ranking[4..], 80)] {
         aggregators.take();
-        for _ in 0..80 {
+        for _ in 0..step_count {
             simulation.submit_payment_from_each(payers);
             simulation.run_for(50)?;
         }
@@ -361,5 +327,24 @@ fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums(
     assert!(aggregators.len() / 39 > 20, "only {} certificates in 4 s", aggregators.len() / 39);
     aggregators.dedup();
     assert_eq!(aggregators, [ranking[3]]);
+    simulation.finish()
+}
+
+/// The first nine of 28 members ignore every batch, so the next primary does not help.
+#[test]
+fn nine_bad_aggregators_in_a_row_cost_no_payment_more_than_two_timeouts() -> Outcome {
+    let mut simulation = start_single_node_network(28, 2 * START_UNIX_MS)?;
+    let mut silent_members = rank_aggregators(&simulation.membership);
+    let payers = silent_members.split_off(9);
+    simulation.set_filter(move |_, to, message| {
+        !(silent_members.contains(&to) && is_submission(message))
+    });
+    for payment_count in 1..=10 {
+        simulation.submit_payment_from_each(&payers);
+        simulation.run_for(2 * simulation.config.tuning.min_hedge_ms)?;
+        for &payer in &payers {
+            assert_eq!(simulation.checker.chains.get_payments(payer).len(), payment_count);
+        }
+    }
     simulation.finish()
 }

@@ -298,7 +298,6 @@ fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {
                 message,
                 PeerMessage::CatchUp(CatchUpMessage::LockQuery { .. })
                     | PeerMessage::Chain(ChainMessage::HeightBoundQuery { .. })
-                    | PeerMessage::Aggregation(AggregationMessage::Probe)
             )
     });
     for _ in 1..skip_count {

@@ -239,8 +239,17 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
             )
             .await
             .unwrap();
+        let distances = vec![Default::default(); cluster.membership().registry.account_count()];
+        let report = kupari_protocol::message::LinkReport {
+            distances,
+            broadcast_delay_ms: 0,
+            quality: Default::default(),
+        };
         byzantine
-            .send_message(MEMBER, PeerMessage::Aggregation(AggregationMessage::Probe))
+            .send_message(
+                MEMBER,
+                AggregationMessage::LinkReport { report: report.into(), nonce: Some(0) }.into(),
+            )
             .await
             .unwrap();
         cluster.kill_ledger().unwrap();
@@ -255,10 +264,10 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.wait_for_status(node, "steps down", |status| !is_leading(status)).await;
 
         let answers = byzantine.take_answers();
-        let is_probe_reply = |answer: &(_, _)| {
-            matches!(answer.1, PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. }))
+        let is_acknowledgement = |answer: &(_, _)| {
+            matches!(answer.1, PeerMessage::Aggregation(AggregationMessage::LinkReportAck(_)))
         };
-        assert!(answers.iter().any(is_probe_reply), "the node did not act as a leader");
+        assert!(answers.iter().any(is_acknowledgement), "the node did not act as a leader");
         let is_endorsement = |answer: &(_, _)| matches!(answer.1, PeerMessage::Aggregation(AggregationMessage::Endorse { root: other, .. }) if other == root);
         assert!(!answers.iter().any(is_endorsement));
         cluster.restart_ledger().await.unwrap();

@@ -8,36 +8,37 @@ use std::collections::BTreeMap;
 
 use kupari_types::{AccountId, MemberSet};
 
-use super::round::ISOLATION_MS;
 use crate::chain::pacemaker::Pacemaker;
 use crate::step::Step;
 
-/// Each further failed round multiplies the time for which a payer is bundled apart.
+/// The longest time for which a payer is excluded.
+const MAX_EXCLUSION_MS: u64 = 60_000;
+/// Each further failed round multiplies that time.
 const ESCALATION_FACTOR: u64 = 8;
 
 #[derive(Default)]
-struct Isolation {
+struct Exclusion {
     duration_ms: u64,
     until_ms: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Suspects {
-    isolations: BTreeMap<AccountId, Isolation>,
+    exclusions: BTreeMap<AccountId, Exclusion>,
     /// By member, how often its objections have been followed.
     followed_counts: BTreeMap<AccountId, u64>,
 }
 
 impl Suspects {
-    pub fn is_isolated(&self, payer: AccountId, now_ms: u64) -> bool {
-        self.isolations.get(&payer).is_some_and(|isolation| now_ms < isolation.until_ms)
+    pub fn is_excluded(&self, payer: AccountId, now_ms: u64) -> bool {
+        self.exclusions.get(&payer).is_some_and(|exclusion| now_ms < exclusion.until_ms)
     }
 
-    /// Isolates and returns the payers that the members in `objections` have named in a failed round.
+    /// Excludes and returns the payers that the members in `objections` have named in a failed round.
     ///
-    /// At most f payers are Byzantine, so no more are isolated at once. Members take turns within that
+    /// At most f payers are Byzantine, so no more are excluded at once. Members take turns within that
     /// limit, so false objections cannot keep a true one from being followed.
-    pub fn isolate_payers(
+    pub fn exclude_named_payers(
         &mut self,
         step: &Step,
         pacemaker: &Pacemaker,
@@ -46,27 +47,35 @@ impl Suspects {
         objections.sort_by_key(|(member, payers)| {
             (self.followed_counts.get(member).copied(), payers.len())
         });
-        let (mut isolated, now_ms) = (MemberSet::default(), step.now_ms());
+        let mut excluded = MemberSet::default();
         for (member, payers) in objections {
-            let union = MemberSet::from_iter(isolated.iter().chain(payers.iter()));
+            let union = MemberSet::from_iter(excluded.iter().chain(payers.iter()));
             if union.len() <= step.membership.committee.fault_tolerance() {
-                isolated = union;
+                excluded = union;
                 *self.followed_counts.entry(member).or_default() += 1;
             }
         }
-        self.isolations.retain(|_, isolation| now_ms < isolation.until_ms + ISOLATION_MS);
-        for payer in isolated.iter() {
-            let Isolation { duration_ms, until_ms } = self.isolations.entry(payer).or_default();
-            *duration_ms = (ESCALATION_FACTOR * *duration_ms)
-                .min(ISOLATION_MS)
-                .max(pacemaker.get_timeout_ms());
-            *until_ms = now_ms + *duration_ms;
-        }
-        isolated
+        self.exclude_payers(step, pacemaker, &excluded);
+        excluded
     }
 
-    /// Ends the isolation of `payers`, because their round has got its quorum after all.
+    pub fn exclude_payers(&mut self, step: &Step, pacemaker: &Pacemaker, payers: &MemberSet) {
+        let now_ms = step.now_ms();
+        self.exclusions.retain(|_, exclusion| now_ms < exclusion.until_ms + MAX_EXCLUSION_MS);
+        for payer in payers.iter() {
+            let Exclusion { duration_ms, until_ms } = self.exclusions.entry(payer).or_default();
+            // The bundles that were in flight together fail together.
+            if *until_ms <= now_ms {
+                *duration_ms = (ESCALATION_FACTOR * *duration_ms)
+                    .min(MAX_EXCLUSION_MS)
+                    .max(pacemaker.get_timeout_ms());
+                *until_ms = now_ms + *duration_ms;
+            }
+        }
+    }
+
+    /// Ends the exclusion of `payers`, because their round has got its quorum after all.
     pub fn release_payers(&mut self, payers: &MemberSet) {
-        self.isolations.retain(|&payer, _| !payers.contains(payer));
+        self.exclusions.retain(|&payer, _| !payers.contains(payer));
     }
 }

@@ -1,5 +1,3 @@
-use kupari_types::Certificate;
-use kupari_types::crypto::Signer;
 use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing::TestNetwork;
 
@@ -13,8 +11,7 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
         (TestNetwork::new(300, 1 << 20).with_legacy_headers(), AccountId(100));
     let mut step = Step::from_test_network(&network);
     let chain = &mut Chain::from_test_step(&step);
-    let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
-    let mut aggregator = Aggregator::new(&step);
+    let mut queue = SubmissionQueue::new(300);
     for payer in (1..=honest_payer.0).map(AccountId) {
         let skip = Arc::new(network.create_batch(step.state().cut(), payer, &[]));
         let head = network.certify(&skip, &[payer]);
@@ -25,18 +22,15 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
             payer,
             &vec![(AccountId(299), 1); payment_count],
         );
-        aggregator.enqueue_batch(&mut step, chain, payer, batch.into());
+        queue.insert_batch(&mut step, chain, payer, batch.into());
     }
     let max_bytes = BUNDLE_BYTE_LIMITS.spare_per_second as usize * 11 / 10;
     for second in 0..3 {
         step.now.monotonic_ms = 1_000 * second;
-        let bundle = Bundle {
-            batches: aggregator.take_batches(&mut step, chain, pacemaker, false, usize::MAX),
-        };
+        let bundle = Bundle { batches: queue.take_batches(&step, chain, |_| false) };
         assert!((max_bytes / 2..max_bytes).contains(&bundle.estimate_size()));
         assert_eq!(bundle.find_batch(honest_payer).is_some(), second == 0);
-        assert!(aggregator.take_batches(&mut step, chain, pacemaker, false, usize::MAX).is_empty());
-        assert_eq!(aggregator.stalled_at_version, None);
+        assert!(queue.take_batches(&step, chain, |_| false).is_empty());
     }
 }
 
@@ -58,39 +52,24 @@ fn batch_with_a_self_payment_is_invalid() {
 }
 
 #[test]
-fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
+fn unproven_objection_reduces_a_bundle_only_once_it_has_blocked_the_quorum_for_a_round() {
     let network = TestNetwork::new(4, 10);
-    let [own_payer, objector, blocking_payer, certified_payer] = [0, 1, 2, 3].map(AccountId);
-    let (ranking, relay) = (Ranking::new(&network.membership), Relay::default());
-    // The certified round is an isolated one, or a shared one.
-    for blocks_until_ms in [None, Some(0)] {
-        let mut step = Step::from_test_network(&network);
-        let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
-        let mut aggregator = Aggregator::new(&step);
-        let create_skip = |payer| Arc::new(network.create_batch(step.state().cut(), payer, &[]));
-        let failing_batches = Vec::from([own_payer, blocking_payer].map(create_skip));
-        let certified_batches = vec![create_skip(certified_payer)];
-        let fail_round = |aggregator: &mut Aggregator, step: &mut Step| {
-            aggregator.start_round(step, failing_batches.clone(), Some(0));
-            let root = aggregator.rounds.last().unwrap().root;
-            aggregator.handle_deferral(objector, &root, &MemberSet::from_iter([blocking_payer]));
-            aggregator.expire_rounds(step, pacemaker, &relay);
-        };
-        fail_round(&mut aggregator, &mut step);
-        assert_eq!(aggregator.isolated_own_digest, None);
-
-        aggregator.start_round(&mut step, certified_batches, blocks_until_ms);
-        let root = aggregator.rounds.last().unwrap().root;
-        let message = Certificate::get_endorsed_message(&network.membership, &root);
-        for signer in [own_payer, blocking_payer, certified_payer] {
-            let endorsement = network.keys[signer.index()].endorse(&message);
-            aggregator.handle_endorsement(&step, signer, &root, 0, endorsement);
-        }
-        aggregator.collect_shares(&mut step, &ranking, &relay);
-        assert!(aggregator.rounds.iter().all(|round| round.root != root));
-
-        fail_round(&mut aggregator, &mut step);
-        assert_eq!(aggregator.isolated_own_digest, Some(*failing_batches[0].digest()));
-        assert!(aggregator.suspects.is_isolated(blocking_payer, step.now_ms()));
+    let [own_payer, objector, blocking_payer, signer] = [0, 1, 2, 3].map(AccountId);
+    let mut step = Step::from_test_network(&network);
+    let (pacemaker, mut aggregator) = (Pacemaker::new(&step.tuning, 4), Aggregator::new(&step));
+    let create_skip = |payer| Arc::new(network.create_batch(step.state().cut(), payer, &[]));
+    let batches = Vec::from([own_payer, blocking_payer].map(create_skip));
+    aggregator.start_round(&mut step, &pacemaker, Bundle { batches }.into(), None);
+    let root = aggregator.rounds[0].root;
+    aggregator.handle_deferral(objector, &root, &MemberSet::from_iter([blocking_payer]));
+    for member in [own_payer, signer] {
+        aggregator.handle_endorsement(&step, member, &root, 0, Endorsement([0; 48]));
     }
+    for expected_count in [1, 2] {
+        aggregator.advance_round(&mut step, &pacemaker, 0);
+        assert_eq!(aggregator.rounds.len(), expected_count);
+        step.now.monotonic_ms += pacemaker.get_round_ms();
+    }
+    assert_eq!(aggregator.rounds[1].bundle.batches, aggregator.rounds[0].bundle.batches[..1]);
+    assert!(aggregator.suspects.is_excluded(blocking_payer, step.now_ms()));
 }

@@ -1,6 +1,6 @@
 use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, MemberSet};
+use kupari_types::{Batch, Cut, MemberSet};
 
 use super::*;
 use crate::Effect;
@@ -72,12 +72,7 @@ impl Fixture {
             if let Some(verdict) = crate::chain::preverifier::run_verification(&mut self.step) {
                 self.chain.preverifier.handle_verdict(&mut self.chain.verifier, verdict);
             }
-            self.endorser.advance(
-                &mut self.step,
-                &mut self.chain,
-                &mut self.pacemaker,
-                &self.ranking,
-            );
+            self.endorser.advance(&mut self.step, &mut self.chain, &self.pacemaker, &self.ranking);
         }
         VALIDATED_COUNT.get()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode_bounded_list;
-use kupari_types::{AccountId, Batch, Digest, Domain, MerkleTree, SignedHeader};
+use kupari_types::{AccountId, Batch, Digest, Domain, Header, MemberSet, MerkleTree, SignedHeader};
 
 use crate::safety::iter_chains;
 
@@ -50,6 +50,17 @@ impl Bundle {
     /// Returns the first batch of `payer`.
     pub fn find_batch(&self, payer: AccountId) -> Option<&Arc<Batch>> {
         self.find_chain(payer).first()
+    }
+
+    /// Returns a batch whose header conflicts with `header`.
+    pub fn find_conflicting_batch(&self, header: &Header) -> Option<&Arc<Batch>> {
+        self.find_chain(header.payer).iter().find(|batch| batch.header().conflicts_with(header))
+    }
+
+    /// Returns the bundle without the batches of the `omitted` payers.
+    pub fn omit_payers(&self, omitted: &MemberSet) -> Self {
+        let kept = self.batches.iter().filter(|batch| !omitted.contains(batch.header().payer));
+        Self { batches: kept.cloned().collect() }
     }
 }
 

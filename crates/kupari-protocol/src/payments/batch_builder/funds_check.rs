@@ -103,7 +103,7 @@ impl FundsCheck {
         {
             // A round costs about as many messages as a bundle.
             let member_count = step.membership.committee.member_count() as u64;
-            let interval_ms = 2 * step.tuning.bundle_interval_us_per_member * member_count / 1_000;
+            let interval_ms = 4 * step.tuning.bundle_interval_us_per_member * member_count / 1_000;
             self.next_round_ms = step.now_ms() + interval_ms;
             self.round = Some(FundsQueryRound {
                 nonce: step.rng.random(),

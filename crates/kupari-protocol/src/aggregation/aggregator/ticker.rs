@@ -1,0 +1,110 @@
+//! When an aggregator sends its next bundle.
+
+use crate::aggregation::ranking::Ranking;
+use crate::chain::pacemaker::ticks::TickReport;
+use crate::chain::pacemaker::{PLAN_LIFETIME_MS, Pacemaker, TICKING_PAYER_COUNT};
+use crate::step::Step;
+
+/// How soon batches that could not be bundled are tried again at first. The delay doubles up to a quarter of a timeout.
+const MIN_RETRY_DELAY_MS: u64 = 5;
+
+#[derive(Default)]
+pub(super) struct Ticker {
+    /// Set while batches wait.
+    tick_ms: Option<u64>,
+    /// The time and the number of payers of the latest bundle.
+    previous: Option<(u64, usize)>,
+    /// Payers extrapolate it, so it changes rarely.
+    interval_ms: u64,
+    interval_changed_ms: u64,
+    /// Nonzero while the waiting batches have been found not ready.
+    retry_delay_ms: u64,
+}
+
+impl Ticker {
+    pub fn cancel_tick(&mut self) {
+        (self.tick_ms, self.retry_delay_ms) = (None, 0);
+    }
+
+    /// Sets the time of the tick for the waiting batches. `is_idle` says that no round is in flight.
+    pub fn schedule_tick(
+        &mut self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        is_idle: bool,
+        has_new_batch: bool,
+    ) {
+        let now_ms = step.now_ms();
+        if has_new_batch && self.retry_delay_ms > 0 {
+            self.cancel_tick();
+        }
+        if self.tick_ms.is_none() {
+            self.update_interval(now_ms, pacemaker);
+            self.tick_ms = Some(self.find_tick_ms(step, pacemaker, ranking));
+        }
+        if let Some((previous_ms, payer_count)) = self.previous
+            && is_idle
+            && payer_count < TICKING_PAYER_COUNT
+            && self.retry_delay_ms == 0
+            && !pacemaker.is_ticking(now_ms)
+            && ranking.select_aggregator(step) == step.member
+        {
+            self.tick_ms =
+                self.tick_ms.min(Some(now_ms.max(previous_ms + pacemaker.get_idle_interval_ms())));
+        }
+    }
+
+    fn find_tick_ms(&self, step: &Step, pacemaker: &Pacemaker, ranking: &Ranking) -> u64 {
+        let now_ms = step.now_ms();
+        let is_selected = ranking.select_aggregator(step) == step.member;
+        // Anybody can submit to any member, and each bundle costs all members.
+        if !is_selected && !ranking.is_expected(step, step.member) {
+            return now_ms + pacemaker.get_timeout_ms();
+        }
+        let next_ms = self.previous.map(|(previous_ms, _)| previous_ms + self.interval_ms);
+        match next_ms.filter(|&next_ms| now_ms <= next_ms) {
+            Some(next_ms) => next_ms,
+            None if is_selected && !pacemaker.is_ticking(now_ms) => now_ms,
+            None => now_ms + pacemaker.get_gathering_delay_ms(),
+        }
+    }
+
+    fn update_interval(&mut self, now_ms: u64, pacemaker: &Pacemaker) {
+        let (old_ms, new_ms) = (self.interval_ms, pacemaker.get_interval_ms());
+        let is_expired = now_ms >= self.interval_changed_ms + PLAN_LIFETIME_MS;
+        // The start and the end of an overload must not wait.
+        if 2 * new_ms.max(old_ms) > 3 * new_ms.min(old_ms)
+            || is_expired && new_ms.abs_diff(old_ms) > old_ms / 8
+        {
+            (self.interval_ms, self.interval_changed_ms) = (new_ms, now_ms);
+        }
+    }
+
+    pub fn create_report(&self, now_ms: u64) -> TickReport {
+        let wait_ms = self.tick_ms.map_or(0, |tick_ms| tick_ms.saturating_sub(now_ms));
+        let [wait_ms, interval_ms] =
+            [wait_ms, self.interval_ms].map(|ms| u16::try_from(ms).unwrap_or(u16::MAX));
+        TickReport { received_ms: now_ms as u32, wait_ms, interval_ms }
+    }
+
+    pub fn poll_tick(&self, step: &mut Step) -> bool {
+        self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms))
+    }
+
+    /// Notes that the tick has bundled the batches of `payer_count` payers.
+    pub fn finish_tick(&mut self, step: &mut Step, pacemaker: &Pacemaker, payer_count: usize) {
+        let now_ms = step.now_ms();
+        if payer_count == 0 {
+            self.retry_delay_ms = (2 * self.retry_delay_ms)
+                .min(pacemaker.get_timeout_ms() / 4)
+                .max(MIN_RETRY_DELAY_MS);
+            self.tick_ms = Some(step.schedule(self.retry_delay_ms));
+            return;
+        }
+        // A step that runs slightly late does not shift the later ticks.
+        let tick_ms = self.tick_ms.filter(|&tick_ms| now_ms - tick_ms < self.interval_ms / 2);
+        self.previous = Some((tick_ms.unwrap_or(now_ms), payer_count));
+        self.cancel_tick();
+    }
+}
