@@ -25,7 +25,7 @@ struct CommandLine {
     #[command(flatten)]
     experiment: experiment::Args,
     /// The events that every process logs.
-    #[arg(long, env = "KUPARI_LOG", default_value = "info,lsm_tree=error")]
+    #[arg(long, env = "KUPARI_LOG", default_value = "info")]
     log_filter: Targets,
 }
 

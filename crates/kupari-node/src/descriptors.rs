@@ -7,7 +7,7 @@ use kupari_files::raise_open_file_limit;
 
 use crate::http::count_api_descriptors;
 
-/// For the log, the history, the indexes' 256 open tables, archive reads, siblings and the ledger.
+/// For the log, the history, the indexes' runs, archive reads, siblings and the ledger.
 const STORAGE_DESCRIPTOR_COUNT: u64 = 384;
 /// A new leader dials three nodes of every member, while that member may dial it. A third of the
 /// members may keep three links open as well.

@@ -2,6 +2,7 @@
 
 mod driver;
 mod entry_fetcher;
+mod read_queue;
 mod requeue;
 mod tasks;
 

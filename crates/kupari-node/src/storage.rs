@@ -18,6 +18,7 @@ mod quarantine;
 mod recovery;
 mod relocation;
 mod restore_marker;
+pub(crate) mod runs;
 #[cfg(test)]
 mod tests;
 mod verification;
@@ -47,7 +48,9 @@ pub(crate) use discarded_log::{
 };
 pub use heartbeat::{Heartbeat, wait_for_heartbeats};
 pub(crate) use history::read_unindexed_entry;
-pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
+pub use history::{
+    ArchiveConfig, DiskHistory, EntryScanner, HistoryReader, ReadAhead, ReadAheadResult,
+};
 use history::{EntrySource, IndexOptions};
 pub use lag_flag::{LagFlag, has_end_record, is_node_running};
 use log::LogScan;

@@ -12,7 +12,6 @@ mod anchoring;
 mod atomic;
 mod cancellations;
 mod capacity;
-mod lookups;
 mod operations;
 mod queue_changes;
 pub(crate) mod request;
@@ -39,7 +38,6 @@ use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
 use crate::feed::backfill::Backfill;
 use crate::history::events::{EventReader, PageQuery, contains_cursor};
-use crate::history::query::PaymentSearch;
 use crate::history::{HistoryPosition, IdState, catch_damage};
 use crate::node_io::Origin;
 use crate::payments::Payments;
@@ -54,7 +52,6 @@ use anchoring::{Answer, HeldAnswers};
 use atomic::check_group;
 use cancellations::{Cancellations, needs_backup};
 use capacity::ReservedFunds;
-use lookups::Lookups;
 use operations::{execute_request, find_audit_action, split_credential};
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use requeue::requeue_payments;
@@ -84,26 +81,11 @@ struct Call {
     wait_until_ms: u64,
     /// Whether the gate has released the call.
     is_confirmed: bool,
-    /// For the finished payments that the call names.
-    search: PaymentSearch,
 }
 
 impl Call {
     fn get_payment_count(&self) -> usize {
         if let Work::Submit(submit) = &self.work { submit.row_count() } else { 0 }
-    }
-
-    /// Returns the ids that may have had their final status for any length of time.
-    fn list_known_ids(&self) -> Vec<&str> {
-        match &self.work {
-            Work::Submit(submit) => submit.iter_repeated_ids().collect(),
-            Work::Other(
-                Request::Queue(QueueRequest::GetPayment { id })
-                | Request::Queue(QueueRequest::Cancel { id, .. })
-                | Request::Queue(QueueRequest::Confirm { id }),
-            ) => vec![id],
-            _ => Vec::new(),
-        }
     }
 
     /// Returns whether releasing the call does more than answer it.
@@ -123,7 +105,6 @@ pub(crate) struct Clients {
     next_id: CallId,
     /// Calls that wait at the gate, oldest first, with the time at which each fails.
     gated: BTreeMap<CallId, (Call, u64)>,
-    lookups: Lookups,
     event_reader: EventReader,
     /// Calls that wait for the history to grow, or for their time to pass.
     waiting: Vec<Call>,
@@ -218,7 +199,6 @@ impl Clients {
     fn is_overloaded(&self, request: &Request) -> bool {
         let call_count = self.gated.len()
             + self.waiting.len()
-            + self.lookups.calls.len()
             + self.cancellations.get_answer_count()
             + self.held_answers.get_answer_count();
         let payment_count = self.payment_count + self.cancellations.row_count;
@@ -390,8 +370,7 @@ impl Clients {
             request => Work::Other(request),
         };
         audit_action.into_iter().for_each(|action| actor.log_action(step, action));
-        let search = PaymentSearch::default();
-        let call = Call { origin, work, wait_until_ms, is_confirmed: false, search };
+        let call = Call { origin, work, wait_until_ms, is_confirmed: false };
         self.payment_count += call.get_payment_count();
         if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
             && catch_damage(contains_cursor(committed.history, cursor))? == Ok(true)
@@ -404,12 +383,8 @@ impl Clients {
 
     /// Answers through the gate, because a deposed leader's state may lack the token that it refuses.
     fn reject_call(&mut self, step: &mut Step, origin: Origin, error: RequestError) {
-        let (work, search) =
-            (Work::Answer { answer: Err(error), needs_backup: false }, <_>::default());
-        self.wait_at_gate(
-            step,
-            Call { origin, work, wait_until_ms: 0, is_confirmed: false, search },
-        );
+        let work = Work::Answer { answer: Err(error), needs_backup: false };
+        self.wait_at_gate(step, Call { origin, work, wait_until_ms: 0, is_confirmed: false });
     }
 
     fn wait_at_gate(&mut self, step: &mut Step, call: Call) {
@@ -451,14 +426,6 @@ impl Clients {
         };
         if needs_commit {
             self.wait_at_gate(step, call);
-            return Ok(());
-        }
-        let ids = call.list_known_ids().into_iter();
-        let finished_ids = ids.filter(|id| !committed.state.outbox().contains(id));
-        call.search = PaymentSearch::new(committed.history, finished_ids)?;
-        if call.search.get_next_position().is_some() {
-            self.lookups.calls.push_back(call);
-            step.wake_at(0);
             return Ok(());
         }
         let result = match &mut call.work {
@@ -519,7 +486,7 @@ impl Clients {
         Ok(())
     }
 
-    /// Continues a call about the member's own payments, whose `search` is complete.
+    /// Continues a call about the member's own payments.
     fn answer_payment_call(
         &mut self,
         step: &mut Step,
@@ -535,7 +502,7 @@ impl Clients {
             Work::Other(Request::Queue(QueueRequest::Cancel { id, .. })) => (id, true),
             _ => return self.answer_or_wait(step, failure_backup, committed, call),
         };
-        let result = get_payment(step, committed, id, call.search.found);
+        let result = get_payment(step, committed, id);
         let result = result.and_then(|result| match result {
             Err(RequestError::NotFound) if is_cancellation => {
                 find_alias_payment(step, committed, id)
@@ -574,10 +541,7 @@ impl Clients {
         let is_due = step.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
-                .then(|| {
-                    let finished = std::mem::take(&mut call.search.found);
-                    catch_damage(submit.create_response(step, committed, finished))
-                })
+                .then(|| catch_damage(submit.create_response(step, committed)))
                 .transpose()?,
             Work::Events { after, query } => {
                 let cursor = match *after {
@@ -645,14 +609,6 @@ impl Clients {
         if !step.state().is_clock_synchronized() {
             submit::record_clock_status(step);
         }
-        for (call, error) in self.lookups.advance(step, committed.history)? {
-            if let Some(error) = error {
-                self.payment_count -= call.get_payment_count();
-                step.respond(call.origin, Err(error));
-            } else {
-                self.answer_payment_call(step, failure_backup, committed, call)?;
-            }
-        }
         while let Some((origin, answer)) = self.cancellations.pop_answer(step, failure_backup) {
             self.held_answers.send_answer(step, committed.state, origin, answer);
         }
@@ -680,10 +636,7 @@ impl Clients {
         let is_abandoned = |call: &Call| origins.contains(&call.origin) && !call.has_later_effect();
         let gated = self.gated.extract_if(.., |_, (call, _)| is_abandoned(call));
         let waiting = self.waiting.extract_if(.., |call| is_abandoned(call));
-        let calls = std::mem::take(&mut self.lookups.calls).into_iter();
-        let (reading, remaining): (Vec<_>, Vec<_>) = calls.partition(is_abandoned);
-        self.lookups.calls = remaining.into();
-        for call in gated.map(|(_, (call, _))| call).chain(waiting).chain(reading) {
+        for call in gated.map(|(_, (call, _))| call).chain(waiting) {
             self.payment_count -= call.get_payment_count();
             step.respond(
                 call.origin,
@@ -695,7 +648,6 @@ impl Clients {
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, step: &mut Step) {
         let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
-        let calls = calls.chain(self.lookups.calls);
         let held_origins =
             self.cancellations.into_origins().chain(self.held_answers.into_origins());
         for origin in calls.map(|call| call.origin).chain(held_origins) {

@@ -7,13 +7,16 @@ mod entry;
 pub(crate) mod events;
 pub(crate) mod evicted;
 pub(crate) mod forgotten;
+mod id_key;
 mod memory;
 pub(crate) mod query;
+mod read_hint;
 mod record;
 mod sent;
 mod sink;
 pub(crate) mod totals;
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -21,10 +24,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Digest, Domain};
 
 use crate::api::RequestError;
-pub use entry::{
-    AcceptedPayment, HistoryBody, HistoryEntry, ID_KEY_BOUNDS, IdState, derive_spelling_key,
-};
+pub use entry::{AcceptedPayment, HistoryBody, HistoryEntry, IdState};
+pub use id_key::IdKey;
 pub use memory::MemoryHistory;
+pub use query::OwnPayment;
+pub use read_hint::{HistoryQuery, ReadHint};
 pub(crate) use record::HistoryRecord;
 pub use sent::SentBatch;
 pub(crate) use sent::split_payments;
@@ -85,7 +89,7 @@ pub(crate) fn catch_damage<T>(result: io::Result<T>) -> io::Result<Result<T, Req
     }
 }
 
-/// Storage for the history, with an ordered index over [`HistoryEntry::get_index_keys`].
+/// Storage for the history, with an index over [`HistoryEntry::get_index_keys`].
 ///
 /// Appends need to be durable only before the next snapshot, because the log can recreate them.
 /// Any error stops the node, unless the caller handles a [`DamagedEntryError`].
@@ -115,7 +119,20 @@ pub trait HistoryStore {
     /// Returns the start of the latest entry with this `key`.
     fn find(&mut self, key: &[u8]) -> io::Result<Option<HistoryPosition>>;
 
-    /// Like `find`, for the first `limit` keys in `first..=last`, in key order.
+    /// Returns how far the history has used `id`. An id of a damaged entry stays used.
+    fn find_id_state(&mut self, id: &str) -> io::Result<IdState> {
+        let Some(start) = self.find(&IdKey::from_id(id).encode_key())? else {
+            return Ok(IdState::Unused);
+        };
+        Ok(self.read(start)?.0.get_id_state())
+    }
+
+    /// Returns the finished own payments among `ids`, by id.
+    fn find_payments(&mut self, ids: &[&str]) -> io::Result<HashMap<String, OwnPayment>> {
+        query::scan_payments(self, ids)
+    }
+
+    /// Like `find`, for the first `limit` of the [`HistoryEntry::get_ordered_keys`] in `first..=last`.
     fn find_range(
         &mut self,
         first: &[u8],

@@ -7,6 +7,7 @@ mod height_poller;
 mod history_repair;
 mod ledger;
 mod membership;
+mod read_hint;
 mod transfer;
 
 use std::collections::VecDeque;

@@ -15,7 +15,7 @@ use self::queue::LogQueue;
 
 /// The history index's library warns about its cache, which is small on purpose. The certificate
 /// verifier repeats, at every retry, the error that the command reports.
-const DEFAULT_FILTER: &str = "info,lsm_tree=error,rustls_platform_verifier=off";
+const DEFAULT_FILTER: &str = "info,rustls_platform_verifier=off";
 /// How long an exiting server waits for its last lines to be written.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -19,7 +19,7 @@ REPLICA_COUNT = sys.argv[sys.argv.index("--replicas") + 1] if "--replicas" in sy
 
 
 def attach_tracer(node, archive_directory):
-    table_directory = os.path.join(archive_directory, f"indexes-0-{node.replica}", "index", "tables")
+    table_directory = os.path.join(archive_directory, f"indexes-0-{node.replica}", "index", "runs")
     command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(node.process.pid), "-e", "trace=fsync,fdatasync"]
     for table_id in range(MAX_TABLE_ID):
         command += ["-P", os.path.join(table_directory, str(table_id))]

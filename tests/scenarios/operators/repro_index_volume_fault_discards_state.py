@@ -36,7 +36,7 @@ def reproduce_fault():
         for node in nodes:
             # SIGSTOP only makes the rename coincide with the rebuild, which takes minutes on a large history.
             node.start()
-            first_table = os.path.join(volume, f"node-{node.replica}", f"indexes-0-{node.replica}", "index", "tables")
+            first_table = os.path.join(volume, f"node-{node.replica}", f"indexes-0-{node.replica}", "index", "runs")
             require_value(
                 wait_until(lambda: os.path.exists(first_table), 20, 0.001), f"node {node.name} starts its rebuild"
             )

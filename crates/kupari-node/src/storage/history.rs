@@ -5,21 +5,25 @@ mod archiver;
 mod cache;
 mod damage;
 mod file;
+mod ids;
 mod increment;
 mod index;
 mod job;
 mod prefetcher;
+mod read_ahead;
 mod reader;
 mod refill;
 mod scrub;
-mod tables;
 
+use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore};
+use kupari_protocol::history::{
+    DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore, IdKey, IdState, OwnPayment,
+};
 use kupari_types::encoding::encode;
 
 use super::directory::{CATALOG_FILE, HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
@@ -28,14 +32,20 @@ pub use archiver::ArchiveConfig;
 use archiver::{ArchiveTask, Archiver};
 use cache::EntryCache;
 pub(super) use file::HistoryFile;
+use ids::IdMatch;
 pub(super) use increment::IncrementWriter;
 use index::Index;
 pub(super) use index::IndexOptions;
 use prefetcher::Prefetcher;
+use read_ahead::ReadAheadCache;
+pub use read_ahead::{ReadAhead, ReadAheadResult};
 pub use reader::{EntryScanner, HistoryReader};
 pub(super) use refill::refill_history;
 pub(crate) use refill::{EntrySource, read_unindexed_entry};
 use scrub::Scrub;
+
+/// For the entries that were appended or read last.
+const CACHE_BYTES: usize = 2 << 20;
 
 type Observer = Box<dyn Fn(&HistoryEntry) + Send>;
 
@@ -51,6 +61,7 @@ pub struct DiskHistory {
     /// Covers a history of which this one is a prefix.
     index: Index,
     cache: EntryCache,
+    read_ahead: ReadAheadCache,
     prefetcher: Prefetcher,
     /// The end of the entry that was last read from the file. It is a boundary, so a reader that
     /// continues there needs no index lookup.
@@ -107,7 +118,8 @@ impl DiskHistory {
         let mut history = Self {
             file,
             index,
-            cache: EntryCache::default(),
+            cache: EntryCache::new(CACHE_BYTES),
+            read_ahead: ReadAheadCache::new(),
             prefetcher: Prefetcher::default(),
             last_read_end: HistoryPosition::default(),
             end,
@@ -202,7 +214,7 @@ impl DiskHistory {
 
     /// Returns whether the history is a prefix of what the index covers.
     fn is_fully_indexed(&self) -> io::Result<bool> {
-        match self.index.has_boundary(self.end) {
+        match self.index.get_view().has_boundary(self.end) {
             Err(error) if is_corruption(&error) => Ok(false),
             result => result,
         }
@@ -211,11 +223,13 @@ impl DiskHistory {
     /// Indexes the entries between the end of the index and the end of the history.
     fn extend_index(&mut self) -> io::Result<()> {
         while self.index.get_end().offset < self.end.offset {
-            let (entry, next) = self.read_from_file(self.index.get_end())?;
-            let result = self.index.append(entry.get_index_keys(), next);
+            let start = self.index.get_end();
+            let (encoded, next) = self.file.read(start, self.end)?;
+            let entry = self.file.decode_entry(&encoded, start.offset)?.into();
+            let result = self.index.append(&entry, encoded, next);
             result.map_err(|error| self.index.isolate_error(error))?;
         }
-        Ok(())
+        self.index.finish_flushes().map_err(|error| self.index.isolate_error(error))
     }
 
     fn read_from_file(
@@ -224,6 +238,28 @@ impl DiskHistory {
     ) -> io::Result<(HistoryEntry, HistoryPosition)> {
         let (encoded, next) = self.file.read(start, self.end)?;
         Ok((self.file.decode_entry(&encoded, start.offset)?, next))
+    }
+
+    /// Returns the latest entry with `key`.
+    fn find_id(&mut self, key: IdKey<'_>) -> io::Result<Option<IdMatch>> {
+        let cached = self.read_ahead.get_id(key.text).filter(|_| !key.is_normalized);
+        let (cached_match, start_offset) = cached.cloned().unwrap_or_default();
+        let found = self.record_corruption(|Self { index, file, cache, end, .. }| {
+            let read_entry = |start| {
+                if let Some((entry, _)) = cache.get(start) {
+                    return Ok(entry);
+                }
+                let (encoded, next) = file.read(start, *end)?;
+                let entry = Arc::new(file.decode_entry(&encoded, start.offset)?);
+                cache.insert(start, entry.clone(), next);
+                Ok(entry)
+            };
+            ids::find_id(index.get_view(), file, key, start_offset..end.offset, read_entry)
+        })?;
+        if let Some(IdMatch { payment: Err(damage), .. }) = &found {
+            self.note_damage(damage);
+        }
+        Ok(found.or(cached_match))
     }
 
     /// Runs `operation`. Notes a damaged entry, whose keys only the index still has. Any other
@@ -255,21 +291,21 @@ impl HistoryStore for DiskHistory {
             return Ok(true);
         }
         // The file cannot answer this: a payment's reference can imitate a frame.
-        self.record_corruption(|history| history.index.has_boundary(position))
+        self.record_corruption(|history| history.index.get_view().has_boundary(position))
     }
 
     fn append(&mut self, entry: Arc<HistoryEntry>) -> io::Result<()> {
         self.record_corruption(|history| {
             let (start, encoded) = (history.end, encode(&entry));
             let next = start.advance(&encoded);
-            if history.index.get_end() != start && !history.index.has_boundary(next)? {
+            if history.index.get_end() != start && !history.index.get_view().has_boundary(next)? {
                 tracing::warn!(offset = start.offset, "the history diverged; rebuilding its index");
                 history.index.clear()?;
                 history.extend_index()?;
             }
             history.file.append(&encoded, next)?;
             if history.index.get_end() == start {
-                history.index.append(entry.get_index_keys(), next)?;
+                history.index.append(&entry, encoded, next)?;
             }
             if let Some(observer) = &history.observer {
                 observer(&entry);
@@ -284,7 +320,8 @@ impl HistoryStore for DiskHistory {
     }
 
     fn read(&mut self, start: HistoryPosition) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)> {
-        if let Some(cached) = self.cache.get(start) {
+        if let Some(cached) = self.cache.get(start).or_else(|| self.read_ahead.entries.get(start)) {
+            self.last_read_end = cached.1;
             return Ok(cached);
         }
         if start == self.end || !self.contains(start)? {
@@ -311,7 +348,25 @@ impl HistoryStore for DiskHistory {
     }
 
     fn find(&mut self, key: &[u8]) -> io::Result<Option<HistoryPosition>> {
-        self.record_corruption(|history| history.index.find(key, history.end))
+        match IdKey::decode_key(key) {
+            Some(key) => Ok(self.find_id(key)?.map(|found| found.start)),
+            None => Ok(self.find_range(key, key, 1)?.pop()),
+        }
+    }
+
+    fn find_id_state(&mut self, id: &str) -> io::Result<IdState> {
+        Ok(self.find_id(IdKey::from_id(id))?.map_or(IdState::Unused, |found| found.state))
+    }
+
+    fn find_payments(&mut self, ids: &[&str]) -> io::Result<HashMap<String, OwnPayment>> {
+        let mut payments = HashMap::with_capacity(ids.len());
+        for &id in ids {
+            let payment = self.find_id(IdKey::from_id(id))?.map_or(Ok(None), |found| found.payment);
+            let payment =
+                payment.map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;
+            payments.extend(payment.map(|payment| (id.to_owned(), payment)));
+        }
+        Ok(payments)
     }
 
     fn find_range(
@@ -320,7 +375,9 @@ impl HistoryStore for DiskHistory {
         last: &[u8],
         limit: usize,
     ) -> io::Result<Vec<HistoryPosition>> {
-        self.record_corruption(|history| history.index.find_range(first, last, limit, history.end))
+        self.record_corruption(|history| {
+            history.index.get_view().find_range(first, last, limit, history.end)
+        })
     }
 
     fn get_damaged_position(&self) -> Option<HistoryPosition> {
@@ -352,7 +409,8 @@ impl HistoryStore for DiskHistory {
             history.damage.take_if(|damage| damage.start.offset >= end.offset);
             let archive_task = history.archiver.take().map(Archiver::into_task);
             history.file.truncate(end)?;
-            (history.cache, history.last_read_end) = Default::default();
+            (history.cache, history.last_read_end) = (EntryCache::new(CACHE_BYTES), <_>::default());
+            history.read_ahead.handle_truncation();
             history.end = end;
             if let Some(task) = archive_task {
                 task.set_end(end);

@@ -2,6 +2,7 @@
 //! because only the index has the keys of a damaged history entry.
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -11,6 +12,8 @@ use super::file::{
     DataFile, create_directory, create_staging_directory, describe_error, remove_directory,
     remove_file, rename_path, replace_file, sync_directory,
 };
+
+const COPY_BYTES: usize = 1 << 20;
 
 /// Copies the index of the previous run to the index parent of `directory`, and removes unused
 /// indexes from the data directory. [`INDEX_LOCATION_FILE`] changes between the two steps, so after
@@ -84,7 +87,7 @@ fn copy_index(directory: &LockedDirectory, source_parent: &Path) -> Result<(), C
     Ok(rename_path(staging.path(), &destination)?)
 }
 
-/// Durably copies the contents of `source`, whose files each fit in memory, to `destination`.
+/// Durably copies the contents of `source` to `destination`.
 fn copy_directory(source: &Path, destination: &Path) -> Result<(), CopyError> {
     create_directory(destination)?;
     for entry in fs::read_dir(source).map_err(describe_source_error(source))? {
@@ -93,9 +96,15 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<(), CopyError> {
         if entry.file_type().map_err(describe_source_error(&path))?.is_dir() {
             copy_directory(&path, &output_path)?;
         } else {
-            let contents = fs::read(&path).map_err(describe_source_error(&path))?;
-            let output = DataFile::open(&output_path)?;
-            output.write_at(&contents, 0)?;
+            let mut input = fs::File::open(&path).map_err(describe_source_error(&path))?;
+            let (output, mut buffer, mut offset) =
+                (DataFile::open(&output_path)?, vec![0; COPY_BYTES], 0);
+            while let length @ 1.. =
+                input.read(&mut buffer).map_err(describe_source_error(&path))?
+            {
+                output.write_at(&buffer[..length], offset)?;
+                offset += length as u64;
+            }
             output.sync()?;
         }
     }

@@ -3,7 +3,6 @@
 //! They are different ids, so a cancellation changes only the payment that it names. But it does not
 //! answer "never paid" while an alias has a payment that may be paid.
 
-use std::collections::HashMap;
 use std::io;
 
 use super::views::get_payment;
@@ -24,7 +23,7 @@ pub(super) fn find_alias_payment(
     let quoted_id = format!("\"{}\"", id.replace('\\', r"\\").replace('"', r#"\""#));
     for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)).chain([quoted_id]) {
         if step.working.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
-            && let Ok(payment) = get_payment(step, committed, &alias, HashMap::new())?
+            && let Ok(payment) = get_payment(step, committed, &alias)?
             && !matches!(payment.status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
         {
             return Ok(Ok(payment));

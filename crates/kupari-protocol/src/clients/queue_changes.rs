@@ -9,7 +9,6 @@ use crate::access::actions::{check_authority, find_changeable, record_action};
 use crate::api::{ActionKind, AuditAction, Failure, HoldReason, PaymentStatus, RequestError};
 use crate::feed::backfill::refuse_possible_duplicates;
 use crate::history::IdState;
-use crate::history::query::find_payments;
 use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::failures::decide_failure;
 use crate::payments::id_registry::MAX_NORMALIZED_ID_BYTES;
@@ -57,7 +56,7 @@ pub(super) fn cancel_payment(
 
 fn has_cancelled_payment(committed: &mut Committed<'_>, id: &str) -> io::Result<bool> {
     let status =
-        find_payments(committed.history, [id])?.remove(id).map(|payment| payment.view.status);
+        committed.history.find_payments(&[id])?.remove(id).map(|payment| payment.view.status);
     Ok(status == Some(PaymentStatus::Failed(Failure::Cancelled)))
 }
 

@@ -1,6 +1,5 @@
 //! Accepts payments, each id once.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -10,7 +9,6 @@ use super::views::PaymentLookup;
 use crate::access::Actor;
 use crate::access::admission::Admission;
 use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
-use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, MemberState};
@@ -114,12 +112,6 @@ impl Submit {
         self.rows.iter().flatten().map(|(payment, _)| payment.id())
     }
 
-    /// Iterates over the ids that had been accepted before.
-    pub fn iter_repeated_ids(&self) -> impl Iterator<Item = &str> {
-        let rows = self.rows.iter().flatten();
-        rows.filter(|(_, is_replay)| *is_replay).map(|(payment, _)| payment.id())
-    }
-
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }
@@ -133,15 +125,13 @@ impl Submit {
         self.finished_count == self.rows.len()
     }
 
-    /// Returns the result of each row. The acceptance must be committed. `finished` has the payments
-    /// that are read already.
+    /// Returns the result of each row. The acceptance must be committed.
     pub fn create_response(
         &self,
         step: &Step,
         committed: &mut Committed<'_>,
-        finished: HashMap<String, OwnPayment>,
     ) -> io::Result<Response> {
-        let lookup = PaymentLookup::new(step, committed, self.iter_ids(), finished)?;
+        let lookup = PaymentLookup::new(step, committed, self.iter_ids())?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
             Err(error) => Some(Err(error.clone())),

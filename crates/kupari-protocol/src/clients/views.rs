@@ -12,7 +12,7 @@ use crate::api::{
 };
 use crate::feed::account_changes::sum_unreported_changes;
 use crate::feed::backfill::Backfill;
-use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
+use crate::history::query::{OwnPayment, find_receipt, find_statement};
 use crate::history::{AcceptedPayment, IdState};
 use crate::message::Direction;
 use crate::state::{Committed, Holds, MemberState, QueueIndex, Stage};
@@ -78,14 +78,12 @@ pub(super) fn find_id_failures(
     ids.into_iter().map(find_failure).collect()
 }
 
-/// `finished` has the payments that are read already.
 pub(super) fn get_payment(
     step: &Step,
     committed: &mut Committed<'_>,
     id: &str,
-    finished: HashMap<String, OwnPayment>,
 ) -> io::Result<Result<PaymentView, RequestError>> {
-    let lookup = PaymentLookup::new(step, committed, [id].into_iter(), finished)?;
+    let lookup = PaymentLookup::new(step, committed, [id].into_iter())?;
     Ok(match lookup.find(id) {
         Some(payment) => Ok(payment.view),
         None if lookup.holds.has_forgotten_ids => Err(RequestError::create_forgotten_payments()),
@@ -191,16 +189,15 @@ pub(super) struct PaymentLookup<'a> {
 }
 
 impl<'a> PaymentLookup<'a> {
-    /// Reads the payments of `ids` that are neither in the outbox nor in `finished`.
+    /// Reads the payments of `ids` that are not in the outbox.
     pub fn new<'b>(
         step: &Step,
         committed: &mut Committed<'a>,
         ids: impl Iterator<Item = &'b str>,
-        mut finished: HashMap<String, OwnPayment>,
     ) -> io::Result<Self> {
         let state = committed.state;
-        let ids = ids.filter(|id| !state.outbox().contains(id) && !finished.contains_key(*id));
-        finished.extend(find_payments(committed.history, ids)?);
+        let ids = Vec::from_iter(ids.filter(|id| !state.outbox().contains(id)));
+        let mut finished = committed.history.find_payments(&ids)?;
         mark_settled(step, committed, finished.values_mut())?;
         Ok(Self::from_parts(step, state, finished))
     }

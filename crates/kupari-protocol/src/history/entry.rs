@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::text::find_other_normal_form;
 use kupari_types::{AccountId, Head, Header, Receipt, ReceiptGroup, SignedHeader};
 
 use super::SentBatch;
@@ -126,30 +125,6 @@ impl AcceptedPayment {
     }
 }
 
-/// Returns the key of the outgoing payment with this `id`.
-pub(super) fn create_id_key(id: &str) -> Vec<u8> {
-    [b"i", id.as_bytes()].concat()
-}
-
-/// Returns a second key of a [`HistoryBody::CancelledId`], which identifies it without a read.
-pub(super) fn create_cancelled_id_key(id: &str) -> Vec<u8> {
-    [&b"c"[..], &create_id_key(id)].concat()
-}
-
-/// Returns the key of an id that is not in NFC, whose NFC form is `normalized_id`.
-pub(super) fn create_spelling_key(normalized_id: &str) -> Vec<u8> {
-    [b"n", normalized_id.as_bytes()].concat()
-}
-
-/// The least and the greatest key that an id may have.
-pub const ID_KEY_BOUNDS: [&[u8]; 2] = [b"i", b"i\xff"];
-
-/// Returns the second key of the id whose first is `id_key`, if that id is not in NFC.
-pub fn derive_spelling_key(id_key: &[u8]) -> Option<Vec<u8>> {
-    let id = str::from_utf8(id_key.strip_prefix(b"i")?).ok()?;
-    Some(create_spelling_key(&find_other_normal_form(id)?))
-}
-
 /// Returns the key of a batch or, with a `payee`, of that payee's part of it. Keys sort by payer
 /// and then by sequence number, so the batch of a payment is the first key at or after its number.
 pub(super) fn create_batch_key(payer: AccountId, last_sequence: u64, payee: AccountId) -> Vec<u8> {
@@ -223,8 +198,8 @@ impl HistoryEntry {
         }
     }
 
-    /// Returns the state of the [`HistoryEntry::get_payment_ids`] after this entry.
-    pub(crate) fn get_id_state(&self) -> IdState {
+    /// Returns the state of the entry's ids after this entry.
+    pub fn get_id_state(&self) -> IdState {
         match self.body {
             HistoryBody::CancelledId(_) => IdState::Cancelled,
             _ => IdState::Used,
@@ -245,15 +220,8 @@ impl HistoryEntry {
         }
     }
 
-    /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.
-    pub fn get_index_keys(&self) -> Vec<Vec<u8>> {
-        let ids = self.get_payment_ids();
-        let normalized_ids = ids.iter().copied().filter_map(find_other_normal_form);
-        let spelling_keys = normalized_ids.map(|id| create_spelling_key(&id));
-        let id_keys = ids.iter().copied().map(create_id_key).chain(spelling_keys);
-        if let HistoryBody::CancelledId(id) = &self.body {
-            return id_keys.chain([create_cancelled_id_key(id)]).collect();
-        }
+    /// Returns the [`Self::get_index_keys`] that are not of an id.
+    pub fn get_ordered_keys(&self) -> Vec<Vec<u8>> {
         if let HistoryBody::StatementsDiscarded(discarded) = &self.body {
             return vec![create_discard_key(discarded.first_number)];
         }
@@ -289,6 +257,6 @@ impl HistoryEntry {
             let payee = self.get_receipts().first().map_or(payer, |receipt| receipt.payee);
             Some(create_batch_key(payer, self.find_sequences(payer)?.end.saturating_sub(1), payee))
         });
-        id_keys.chain(batch_keys).collect()
+        batch_keys.collect()
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
 
-use super::{HistoryEntry, HistoryPosition, HistoryStore};
+use super::{HistoryEntry, HistoryPosition, HistoryStore, IdKey};
 
 /// A [`HistoryStore`] that never fails.
 #[derive(Clone, Debug, Default)]
@@ -50,6 +50,7 @@ impl HistoryStore for MemoryHistory {
         limit: usize,
     ) -> io::Result<Vec<HistoryPosition>> {
         let matches = self.index.range(first.to_vec()..).take_while(|(key, _)| key[..] <= *last);
+        let matches = matches.filter(|(key, _)| IdKey::decode_key(key).is_none());
         Ok(matches.take(limit).map(|(_, &start)| start).collect())
     }
 

@@ -1,6 +1,6 @@
 //! Lookups in the history.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 
@@ -9,29 +9,30 @@ use kupari_types::text::is_equivalent;
 use kupari_types::{AccountId, Head, Header, Receipt, SignedHeader};
 
 use super::entry::{
-    create_batch_key, create_cancelled_id_key, create_discard_key, create_id_key,
-    create_released_lock_key, create_spelling_key, create_statement_key,
+    create_batch_key, create_discard_key, create_released_lock_key, create_statement_key,
 };
-use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
+use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdKey};
 use crate::api::{PaymentRequest, PaymentStatus, PaymentView, SparseOptions, StatementId};
 
 /// The number of index entries that one receipt page examines.
-const PAGE_SCAN_LIMIT: usize = 256;
+pub(crate) const PAGE_SCAN_LIMIT: usize = 256;
 /// The number of receipts in one page.
 pub(crate) const PAGE_RECEIPT_LIMIT: usize = 96;
 /// A receipt page ends once the decoded size of the history that it read reaches this. Its receipts
 /// exceed it only if there is just one, so that the page fits in a message that a member carries.
-const PAGE_BYTE_LIMIT: usize = 1 << 20;
+pub(crate) const PAGE_BYTE_LIMIT: usize = 1 << 20;
 
 /// One of the member's own payments.
 #[derive(Clone)]
-pub(crate) struct OwnPayment {
+pub struct OwnPayment {
+    /// Its fields and its status.
     pub view: PaymentView,
     /// False if the options of the request were lost with the member's disks.
     pub are_options_known: bool,
 }
 
 impl OwnPayment {
+    /// Returns `payment` with this `status`.
     pub fn new(payment: &AcceptedPayment, status: PaymentStatus) -> Self {
         let PaymentRequest { remittance, payee, amount, options } = payment.request.clone();
         let accepted_at_ms = payment.accepted_at_ms;
@@ -80,74 +81,36 @@ pub(super) fn iter_own_payments<'a>(
     }
 }
 
-/// Returns the state of `id` according to the history's index.
-pub(crate) fn find_id_state(history: &mut dyn HistoryStore, id: &str) -> io::Result<IdState> {
-    Ok(match history.find(&create_id_key(id))? {
-        None => IdState::Unused,
-        latest if latest == history.find(&create_cancelled_id_key(id))? => IdState::Cancelled,
-        Some(_) => IdState::Used,
-    })
-}
-
 /// Returns an id of the history that is another spelling of `normalized_id`.
 pub(crate) fn find_id_spelling(
     history: &mut dyn HistoryStore,
     normalized_id: &str,
 ) -> io::Result<Option<String>> {
-    let Some(start) = history.find(&create_spelling_key(normalized_id))? else { return Ok(None) };
+    let Some(start) = history.find(&IdKey::from_normal_form(normalized_id).encode_key())? else {
+        return Ok(None);
+    };
     let (entry, _) = history.read(start)?;
     let mut ids = entry.get_payment_ids().into_iter();
     Ok(ids.find(|id| is_equivalent(id, normalized_id)).map(str::to_owned))
 }
 
-/// Returns the finished own payments among `ids`. Reads and scans each entry once.
-pub(crate) fn find_payments<'a>(
-    history: &mut dyn HistoryStore,
-    ids: impl IntoIterator<Item = &'a str>,
+/// Returns the finished own payments among `ids`. Reads and scans each of their entries once.
+pub(super) fn scan_payments(
+    history: &mut (impl HistoryStore + ?Sized),
+    ids: &[&str],
 ) -> io::Result<HashMap<String, OwnPayment>> {
-    let mut search = PaymentSearch::new(history, ids)?;
-    while let Some(start) = search.get_next_position() {
-        search.scan_next_entry(&history.read(start)?.0);
-    }
-    Ok(search.found)
-}
-
-/// [`find_payments`], one entry at a time.
-#[derive(Default)]
-pub(crate) struct PaymentSearch {
-    /// The ids in the entries that are not read yet.
-    ids_by_entry: BTreeMap<HistoryPosition, Vec<String>>,
-    pub found: HashMap<String, OwnPayment>,
-}
-
-impl PaymentSearch {
-    /// Reads only the index.
-    pub fn new<'a>(
-        history: &mut dyn HistoryStore,
-        ids: impl IntoIterator<Item = &'a str>,
-    ) -> io::Result<Self> {
-        let mut search = Self::default();
-        for id in ids {
-            if let Some(start) = history.find(&create_id_key(id))? {
-                search.ids_by_entry.entry(start).or_default().push(id.to_owned());
-            }
+    let (mut ids_by_entry, mut found) = (BTreeMap::<_, HashSet<_>>::new(), HashMap::new());
+    for &id in ids {
+        if let Some(start) = history.find(&IdKey::from_id(id).encode_key())? {
+            ids_by_entry.entry(start).or_default().insert(id);
         }
-        Ok(search)
     }
-
-    /// Returns the start of the next entry to read, unless the search is complete.
-    pub fn get_next_position(&self) -> Option<HistoryPosition> {
-        self.ids_by_entry.keys().next().copied()
+    for (start, ids) in ids_by_entry {
+        let (entry, _) = history.read(start)?;
+        let payments = iter_own_payments(&entry, 0, |id| ids.contains(id));
+        found.extend(payments.map(|payment| (payment.view.remittance.id.clone(), payment)));
     }
-
-    /// Takes the `entry` at [`PaymentSearch::get_next_position`].
-    pub fn scan_next_entry(&mut self, entry: &HistoryEntry) {
-        let Some((_, mut ids)) = self.ids_by_entry.pop_first() else { return };
-        ids.sort_unstable();
-        let is_selected = |id: &str| ids.binary_search_by(|other| other.as_str().cmp(id)).is_ok();
-        let payments = iter_own_payments(entry, 0, is_selected);
-        self.found.extend(payments.map(|payment| (payment.view.remittance.id.clone(), payment)));
-    }
+    Ok(found)
 }
 
 /// Returns the statement with the member's own payment at `sequence`, and all of its own sequence
@@ -171,7 +134,7 @@ pub(crate) fn find_statement(
     }
 }
 
-fn find_batches(
+pub(super) fn find_batches(
     history: &mut dyn HistoryStore,
     payer: AccountId,
     from_sequence: u64,

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::text::{find_other_normal_form, may_have_equivalent, normalize_text};
 
-use crate::history::query::{find_id_spelling, find_id_state};
+use crate::history::query::find_id_spelling;
 use crate::history::{HistoryEntry, HistoryStore, IdState};
 use crate::state::Outbox;
 
@@ -88,7 +88,7 @@ impl IdRegistry {
     }
 
     fn find_state(&self, history: &mut dyn HistoryStore, id: &str) -> io::Result<IdState> {
-        self.unindexed.get(id).map_or_else(|| find_id_state(history, id), |&state| Ok(state))
+        self.unindexed.get(id).map_or_else(|| history.find_id_state(id), |&state| Ok(state))
     }
 
     /// Takes the id of a payment that the leader is about to accept.

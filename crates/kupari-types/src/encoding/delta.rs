@@ -44,6 +44,11 @@ fn iter_runs<'a>(previous: &'a [u8], current: &'a [u8]) -> impl Iterator<Item = 
 }
 
 impl DeltaCodec {
+    /// Continues a sequence after the value whose Borsh encoding is `previous`.
+    pub fn resume_after(previous: Vec<u8>) -> Self {
+        Self { previous, run: Vec::new() }
+    }
+
     /// Writes `value`, whose Borsh encoding must not exceed 64 KiB.
     pub fn write(
         &mut self,
@@ -72,6 +77,12 @@ impl DeltaCodec {
 
     /// Reads the next value. After an error, the codec must be dropped.
     pub fn read<T: BorshDeserialize>(&mut self, reader: &mut impl Read) -> io::Result<T> {
+        self.skip_value(reader)?;
+        decode(&self.previous)
+    }
+
+    /// Like [`Self::read`], without decoding the value.
+    pub fn skip_value(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let length = read_count(reader, MAX_VALUE_BYTES)?;
         self.previous.resize(length, 0);
         let mut offset = 0;
@@ -94,7 +105,7 @@ impl DeltaCodec {
             replaced.copy_from_slice(&self.run);
             offset = start + self.run.len();
         }
-        decode(&self.previous)
+        Ok(())
     }
 
     /// Writes the number of `values`, and each of them.

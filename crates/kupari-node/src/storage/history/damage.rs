@@ -35,10 +35,11 @@ impl DiskHistory {
     /// Continues the scrub and notices a repair by the operator. Call it periodically. Returns what
     /// is damaged. Fails if reopening the storage would repair that.
     pub fn poll_damage(&mut self) -> io::Result<Option<String>> {
-        // A start cannot index a damaged entry, so the tables must cover what the log cannot recreate.
+        // A start cannot index a damaged entry, so the runs must cover what the log cannot recreate.
         self.record_corruption(|history| {
             history.index.flush_before(history.file.get_replayable_offset())
         })?;
+        self.read_ahead.evict_results();
         self.recheck_damage()?;
         self.check_failed_read()?;
         match self.scrub_resume_position {

@@ -14,7 +14,7 @@ use crate::storage::file::{
     DataFile, create_corruption_error, get_parent, is_corruption, is_media_error,
 };
 
-const LENGTH_BYTES: usize = size_of::<u32>();
+pub(super) const LENGTH_BYTES: usize = size_of::<u32>();
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 /// Appended frames are written once they add up to this.

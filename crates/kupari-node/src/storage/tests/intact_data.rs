@@ -49,7 +49,7 @@ fn failed_rebuild_of_the_index_discards_nothing() {
 #[test]
 fn index_with_a_foreign_directory_or_file_is_rebuilt() {
     let (files, model) = create_files();
-    for name in ["tables/@eaDir/file", "tables/Thumbs.db", "@eaDir/file", "v999/file"] {
+    for name in ["runs/@eaDir/file", "runs/Thumbs.db", "@eaDir/file", "runs/999/file", "current"] {
         let mut files = files.clone();
         files.insert(format!("index/{name}").into(), Vec::new());
         assert_no_loss(&TestDisk::from_files(&files), &model);

@@ -29,7 +29,8 @@ pub const IDENTITY: Identity =
 const INDEX_OPTIONS: IndexOptions = IndexOptions {
     max_memtable_keys: 48,
     max_unflushed_history_bytes: 1 << 20,
-    max_deferred_run_count: 1,
+    // Each fingerprint has several ids.
+    fingerprint_mask: 0x3f << 58,
 };
 
 /// Few enough that keys are often replaced.
@@ -280,7 +281,14 @@ impl Model {
         for key in (0..ID_COUNT).map(|id| format!("i{id}").into_bytes()).chain([Vec::new()]) {
             assert_eq!(history.find(&key)?, self.history.find(&key)?);
         }
-        for (first, last) in [("", "z"), ("i17", "i250"), ("i3", "i3"), ("s", "t"), ("z", "a")] {
+        let ids = Vec::from_iter((0..ID_COUNT).step_by(3).map(|id| id.to_string()));
+        let ids = Vec::from_iter(ids.iter().map(String::as_str));
+        let [found, expected] = [history.find_payments(&ids)?, self.history.find_payments(&ids)?];
+        for id in ids {
+            assert_eq!(found.get(id).map(|it| &it.view), expected.get(id).map(|it| &it.view));
+            assert_eq!(history.find_id_state(id)?, self.history.find_id_state(id)?);
+        }
+        for (first, last) in [("", "z"), ("s", "t"), ("z", "a")] {
             for limit in [0, 1, 7, usize::MAX] {
                 let (first, last) = (first.as_bytes(), last.as_bytes());
                 let expected = self.history.find_range(first, last, limit)?;

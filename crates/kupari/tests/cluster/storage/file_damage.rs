@@ -178,6 +178,8 @@ async fn corruption_that_a_running_leader_finds_is_repaired_from_siblings() {
             let client = cluster.create_client(member);
             let payment = client.call(|node| node.get_payment(first_id)).await.unwrap();
             assert_eq!(payment.sequence, Some(1));
+            // The index may have that payment in memory, but a receipt needs its entry.
+            client.call(|node| node.get_receipt(cluster.get_name(member), 1)).await.unwrap();
             repair.await;
         };
         scenario.run_under_load(faults).await;

@@ -1,0 +1,79 @@
+//! Predicts which inputs read old parts of the history.
+
+use super::Node;
+use crate::api::{
+    AccessRequest, EventStart, FeedRequest, MAX_EVENT_LIMIT, Operation, QueueRequest, Request,
+};
+use crate::history::query::{PAGE_BYTE_LIMIT, PAGE_SCAN_LIMIT};
+use crate::history::{HistoryQuery, HistoryStore, ReadHint};
+use crate::message::{Direction, FeedMessage, PeerMessage};
+use crate::node_io::{Input, SiblingMessage};
+
+impl<H: HistoryStore> Node<H> {
+    /// Returns what handling `input` would read. Such an input may be delayed, and overtaken by others.
+    pub fn get_read_hint<'a>(&self, input: &'a Input) -> Option<ReadHint<'a>> {
+        self.leader.as_ref()?;
+        let query = match input {
+            Input::Request { request, .. }
+            | Input::SiblingMessage { message: SiblingMessage::Request { request, .. }, .. } => {
+                return create_request_hint(request);
+            }
+            Input::SiblingMessage {
+                message: SiblingMessage::FetchHistory { start, position, .. },
+                ..
+            } if position.offset == 0 => HistoryQuery::Range {
+                start: *start,
+                byte_count: self.options.tuning.history_page_bytes,
+            },
+            Input::PeerMessage {
+                from,
+                message: PeerMessage::Feed(FeedMessage::ReceiptQuery(query)),
+            } => HistoryQuery::Batches {
+                payer: if query.direction == Direction::Incoming {
+                    self.options.member
+                } else {
+                    *from
+                },
+                sequence: query.from_sequence,
+                limit: PAGE_SCAN_LIMIT,
+                byte_count: PAGE_BYTE_LIMIT,
+            },
+            _ => return None,
+        };
+        Some(ReadHint { query: Some(query), ..ReadHint::default() })
+    }
+}
+
+fn create_request_hint(request: &Request) -> Option<ReadHint<'_>> {
+    let query = match *request {
+        Request::Queue(ref request)
+        | Request::Access(AccessRequest::Execute(_, Operation::Queue(ref request))) => {
+            return Some(ReadHint { ids: list_ids(request), query: None });
+        }
+        Request::Feed(FeedRequest::GetEvents {
+            after: EventStart::Cursor(cursor), limit, ..
+        }) => HistoryQuery::Events { cursor, limit: limit.min(MAX_EVENT_LIMIT) as usize },
+        Request::Feed(FeedRequest::GetReceipt { payer, sequence }) => {
+            HistoryQuery::Batches { payer, sequence, limit: 1, byte_count: 0 }
+        }
+        _ => return None,
+    };
+    Some(ReadHint { query: Some(query), ..ReadHint::default() })
+}
+
+fn list_ids(request: &QueueRequest) -> Vec<&str> {
+    match request {
+        QueueRequest::Submit { payments, .. } | QueueRequest::Requeue { payments, .. } => {
+            payments.iter().map(|payment| payment.remittance.id.as_str()).collect()
+        }
+        QueueRequest::SubmitChecked { payment, .. } => vec![&payment.remittance.id],
+        QueueRequest::SubmitWithQuotedKey { payment, quoted_key, .. } => {
+            vec![&payment.remittance.id, quoted_key]
+        }
+        QueueRequest::GetPayment { id }
+        | QueueRequest::Cancel { id, .. }
+        | QueueRequest::Confirm { id } => vec![id],
+        QueueRequest::FindIdFailures(ids) => ids.iter().map(String::as_str).collect(),
+        _ => Vec::new(),
+    }
+}
