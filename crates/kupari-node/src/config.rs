@@ -38,7 +38,7 @@ pub struct Config {
     pub lost_replicas: Vec<ReplicaId>,
     /// A JSON list of [`DenyRule`](kupari_files::DenyRule). Reloaded on SIGHUP.
     pub deny_file: Option<PathBuf>,
-    /// The number of threads for the HTTP API. `None` means 1.
+    /// The number of threads for the HTTP API. `None` means one per core, up to eight.
     pub worker_threads: Option<NonZeroUsize>,
     /// Where old history goes. With `None` it stays in `data_directory`.
     pub archive: Option<ArchiveConfig>,
@@ -53,7 +53,17 @@ pub struct Config {
     pub api: ApiConfig,
 }
 
+/// More threads than this wait for the protocol's.
+const MAX_DEFAULT_WORKER_THREAD_COUNT: usize = 8;
+
 impl Config {
+    /// Returns `worker_threads` or its default.
+    pub fn get_worker_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.worker_threads
+            .map_or(core_count.min(MAX_DEFAULT_WORKER_THREAD_COUNT), NonZeroUsize::get)
+    }
+
     /// Returns the protocol's default parameters with this configuration's replacements.
     pub fn get_tuning(&self) -> Tuning {
         let mut tuning = Tuning::default();

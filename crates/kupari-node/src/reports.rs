@@ -148,7 +148,7 @@ impl Reports {
             }
             let indexed_offset = index.get_end().offset;
             if indexed_offset >= end.offset {
-                return Ok(index.create_view(self.history.clone()));
+                return Ok(index.create_view(self.history.clone())?);
             } else if start.elapsed() >= INDEX_TIMEOUT {
                 return Err(ReportError::IndexIncomplete {
                     percent: 100 * indexed_offset / end.offset,

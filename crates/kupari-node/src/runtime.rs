@@ -6,7 +6,6 @@ mod read_queue;
 mod requeue;
 mod tasks;
 
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,7 +48,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     // large call never delays an endorsement or a batch.
     let core_runtime = Builder::new_current_thread().enable_all().build()?;
     let api_runtime = Builder::new_multi_thread()
-        .worker_threads(config.worker_threads.map_or(1, NonZeroUsize::get))
+        .worker_threads(config.get_worker_thread_count())
         .thread_name("api")
         .enable_all()
         .build()?;

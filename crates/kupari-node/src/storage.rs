@@ -42,7 +42,7 @@ pub use backup::{
 };
 pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
-pub use directory::SEARCH_INDEX_FILE;
+pub use directory::{SEARCH_INDEX_FILE, SEARCH_RUNS_DIRECTORY};
 pub(crate) use discarded_log::{
     has_discarded_log, read_discarded_log, remove_discarded_log, save_current_log,
 };

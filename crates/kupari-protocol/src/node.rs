@@ -477,7 +477,8 @@ impl<H: HistoryStore> Node<H> {
             SiblingMessage::FetchHistory { nonce, start, position } => {
                 self.answer_history_fetch(from, nonce, start, position)?
             }
-            SiblingMessage::HistoryPage { nonce, position, bytes, is_last } => {
+            SiblingMessage::HistoryPage { nonce, position, bytes, is_last, history_bytes } => {
+                self.transfer.leader_history_bytes = history_bytes;
                 self.transfer.handle_chunk(nonce, position, &bytes, is_last);
             }
             SiblingMessage::Witness(message) => self.handle_witness_message(from, *message),

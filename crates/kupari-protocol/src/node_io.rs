@@ -114,7 +114,14 @@ pub enum SiblingMessage {
     /// Asks the leader for the chunk at `position` of the page of history after `start`.
     FetchHistory { nonce: u64, start: HistoryPosition, position: PagePosition },
     /// That chunk or, if the leader no longer has that encoding of the page, the first of another.
-    HistoryPage { nonce: u64, position: PagePosition, bytes: Bytes, is_last: bool },
+    /// `history_bytes` is the size of the leader's whole history.
+    HistoryPage {
+        nonce: u64,
+        position: PagePosition,
+        bytes: Bytes,
+        is_last: bool,
+        history_bytes: u64,
+    },
     /// The requested position is not in the leader's history.
     HistoryDiverged { nonce: u64 },
     /// The other members' registers.

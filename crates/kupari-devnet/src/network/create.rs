@@ -6,6 +6,7 @@
 
 use std::fs::{self, DirBuilder};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,8 @@ use super::{DENY_FILE, DevnetOptions, Layout, Process, ports};
 use crate::NodeId;
 
 const GENESIS_FILE: &str = "genesis.json";
+/// A larger devnet has more nodes than cores, so further API threads would only add wakeups.
+const MAX_MULTITHREADED_MEMBER_COUNT: usize = 16;
 const ADDRESS_BOOK_FILE: &str = "addresses.json";
 const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
 /// What a devnet without a layout creates beside the directories of the members.
@@ -240,7 +243,8 @@ impl Creator<'_> {
                 ledger_url: ledger_url.to_owned(),
                 lost_replicas: Vec::new(),
                 deny_file: Some(DENY_FILE.into()),
-                worker_threads: None,
+                worker_threads: (self.options.member_count > MAX_MULTITHREADED_MEMBER_COUNT)
+                    .then_some(NonZeroUsize::MIN),
                 archive: None,
                 max_direct_bytes: self.options.max_direct_bytes,
                 retained_batch_bytes: None,

@@ -1,13 +1,15 @@
 //! Hashes of the properties that the [duplicate rule](super::duplicate_rule) compares, and collections of them.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::ops::RangeInclusive;
+use std::sync::{Arc, OnceLock};
 
 use kupari_types::text::{PunctuationMask, normalize_text};
 use smallvec::SmallVec;
 
-use super::Row;
-use super::index::Key;
+use super::index::{Key, KeysBySegment};
+use super::{IndexView, Row};
 
 /// Two fingerprints match if their hashes are equal and their masks are compatible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +64,8 @@ pub struct PaymentSelector {
     fingerprints: FingerprintMap<()>,
     /// In increasing order.
     pub(super) key_ranges: Vec<RangeInclusive<Key>>,
+    /// Found for the first page of the selector's one search.
+    locations: OnceLock<Arc<KeysBySegment>>,
 }
 
 impl PaymentSelector {
@@ -86,6 +90,14 @@ impl PaymentSelector {
     /// Returns whether it selects the payments that have `fingerprint`.
     pub fn has_match(&self, fingerprint: Fingerprint) -> bool {
         self.fingerprints.find_match(fingerprint).is_some()
+    }
+
+    pub(super) fn locate_keys(&self, view: &IndexView) -> io::Result<Arc<KeysBySegment>> {
+        let locations = match self.locations.get() {
+            Some(locations) => locations.clone(),
+            None => view.locate_keys(&self.key_ranges)?.into(),
+        };
+        Ok(self.locations.get_or_init(|| locations).clone())
     }
 
     pub(super) fn matches(&self, row: &Row<'_>) -> bool {

@@ -1,14 +1,17 @@
 //! An inverted index over the history, in immutable segments that are never merged.
 //!
-//! Each segment covers a few MiB of the history, so its postings are written once, a page of recent
-//! payments reads one segment, and a lookup reads one page of each. The index is derived: whatever
-//! is torn, damaged or from another history is discarded and built again.
+//! Each segment covers a few MiB of the history, so its postings are written once, and a page of recent
+//! payments reads one segment. A lookup of an id or a text first asks a directory, which is merged,
+//! for the segments that have it. The index is derived: whatever is torn, damaged or from another
+//! history is discarded and built again.
 
+mod directory;
 mod key;
 mod segment;
 
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,10 +19,12 @@ use std::sync::atomic::Ordering;
 
 use kupari_protocol::history::HistoryPosition;
 
+pub(super) use self::directory::KeysBySegment;
 pub(super) use self::key::{Class, Key};
 use self::segment::{OFFSET_BITS, SegmentBuilder, SegmentFile};
 pub(super) use self::segment::{Segment, TimeRange};
-use crate::storage::HistoryReader;
+use crate::storage::runs::{Coverage, RunSet, Runs};
+use crate::storage::{HistoryReader, SEARCH_RUNS_DIRECTORY};
 
 /// How much of the history a segment covers, up to the end of an entry. A larger value means
 /// fewer reads per lookup, and a longer scan where a settlement starts.
@@ -38,6 +43,8 @@ pub(super) struct SearchIndex {
     file_length: u64,
     sealed: Vec<Arc<Segment>>,
     tail: SegmentBuilder,
+    /// Covers exactly the sealed segments.
+    directory: RunSet,
 }
 
 /// The history and its index as of one instant. It holds no lock.
@@ -45,6 +52,17 @@ pub struct IndexView {
     pub(super) history: HistoryReader,
     /// Contiguous from the start of the history, oldest first.
     pub(super) segments: Vec<Arc<Segment>>,
+    /// Covers all segments but the last.
+    directory: Runs,
+    file: Arc<SegmentFile>,
+}
+
+impl IndexView {
+    /// Finds the segments that have the single `keys` of ids, texts or fingerprints. Blocks.
+    pub(super) fn locate_keys(&self, keys: &[RangeInclusive<Key>]) -> io::Result<KeysBySegment> {
+        KeysBySegment::find_keys(&self.directory, self.segments.len() - 1, keys)
+            .inspect_err(|_| self.file.is_corrupt.store(true, Ordering::Relaxed))
+    }
 }
 
 impl SearchIndex {
@@ -64,8 +82,14 @@ impl SearchIndex {
             file_length: 0,
             sealed: Vec::new(),
             tail: SegmentBuilder::new(HistoryPosition::default()),
+            directory: RunSet::open(&path.with_file_name(SEARCH_RUNS_DIRECTORY))?,
         };
-        while index.load_segment().is_ok() {}
+        let coverage = index.directory.poll_runs()?.last().map(|run| run.get_coverage());
+        let end = coverage.map(|coverage| coverage.end).unwrap_or_default();
+        while index.get_end() < end && index.load_segment().is_ok() {}
+        if index.get_end() != end {
+            index.clear()?;
+        }
         index.file.file.set_len(index.file_length)?;
         Ok(index)
     }
@@ -96,6 +120,11 @@ impl SearchIndex {
     /// Starts a new file. Existing views keep reading the old one.
     pub fn clear(&mut self) -> io::Result<()> {
         tracing::warn!("rebuilding the search index");
+        let runs_path = self.path.with_file_name(SEARCH_RUNS_DIRECTORY);
+        self.directory = RunSet::new(&runs_path);
+        if runs_path.exists() {
+            fs::remove_dir_all(&runs_path)?;
+        }
         if self.path.exists() {
             fs::remove_file(&self.path)?;
         }
@@ -117,14 +146,25 @@ impl SearchIndex {
                 || self.tail.get_posting_count() >= SEGMENT_POSTINGS
             {
                 self.tail.write_segment(&self.file.file, self.file_length)?;
+                let start = self.sealed.last().map(|it| it.summary.end).unwrap_or_default();
+                let coverage = Coverage { start, end: self.get_end(), seed: 0 };
+                let keys = self.tail.iter_lookup_keys();
+                directory::add_segment(&self.directory, coverage, self.sealed.len(), keys)?;
                 return self.load_segment();
             }
         }
         Ok(())
     }
 
-    pub fn create_view(&mut self, history: HistoryReader) -> IndexView {
+    pub fn create_view(&mut self, history: HistoryReader) -> io::Result<IndexView> {
         let tail = Arc::new(self.tail.create_snapshot());
-        IndexView { history, segments: self.sealed.iter().cloned().chain([tail]).collect() }
+        let segments = self.sealed.iter().cloned().chain([tail]).collect();
+        // A merge that has failed may have read a corrupt run.
+        let directory = self.directory.poll_runs().inspect_err(|error| {
+            self.file
+                .is_corrupt
+                .fetch_or(error.kind() == io::ErrorKind::InvalidData, Ordering::Relaxed);
+        })?;
+        Ok(IndexView { history, segments, directory, file: self.file.clone() })
     }
 }

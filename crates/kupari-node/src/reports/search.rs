@@ -213,18 +213,22 @@ impl Search {
         let late_segments: Vec<&Segment> =
             segments.clone().filter(|segment| segment.summary.has_late_entry).collect();
         let mut scanner = view.history.create_scanner(LOOKUP_BUFFER_BYTES);
-        for segment in self.cursor.arrange(segments.collect()) {
+        let filter = self.filter.clone();
+        let lookups = filter.locate_keys(view)?;
+        for (segment_index, segment) in self.cursor.arrange(segments.enumerate().collect()) {
             let summary = &segment.summary;
             if !self.cursor.is_ahead((summary.start_offset, 0), (summary.end.offset, 0)) {
                 continue;
             }
-            // A lookup reads little of each segment, and its caller expects the answer at once.
+            // A lookup reads only the segments with a match, and its caller expects the answer at once.
             if !self.filter.is_lookup() && self.budget.is_exhausted() {
                 return Ok(Break(()));
             }
-            for offset in
-                self.cursor.arrange(self.filter.find_entries(segment, settled_next_sequences)?)
-            {
+            for offset in self.cursor.arrange(filter.find_entries(
+                (segment_index, segment),
+                &lookups,
+                settled_next_sequences,
+            )?) {
                 if !self.cursor.is_ahead((offset, 0), (offset, u32::MAX)) {
                     continue;
                 } else if self.budget.is_exhausted() {

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use self::fixture::{Fixture, MEMBER_COUNT, create_payment};
 use super::search::PageBudget;
 use super::*;
+use crate::storage::SEARCH_RUNS_DIRECTORY;
 
 fn create_random_filter(rng: &mut StdRng, end_ms: u64) -> Filter {
     use json::PaymentStatus::*;
@@ -141,6 +142,30 @@ fn damaged_index_gives_at_most_one_error_and_is_rebuilt() {
             }
             fixture.assert_complete(&reports);
         }
+    }
+}
+
+#[test]
+fn damaged_directory_gives_at_most_one_error_and_is_rebuilt() {
+    let mut fixture = Fixture::new(5);
+    fixture.append_entries(60);
+    let ids = fixture.list_expected(&Filter::default(), Order::Oldest).into_iter();
+    let id = ids.filter_map(|row| Some(row.remittance?.id.clone())).next();
+    let (filter, order) = (Filter { id, ..Filter::default() }, Order::Newest);
+    let expected = fixture.list_expected(&filter, order);
+    assert!(filter.id.is_some() && !expected.is_empty());
+    for percent in (0..100).step_by(7) {
+        fixture.assert_complete(&fixture.open_reports());
+        for entry in fs::read_dir(fixture.directory.path().join(SEARCH_RUNS_DIRECTORY)).unwrap() {
+            let path = entry.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            let start = bytes.len() * percent / 100;
+            bytes.iter_mut().skip(start).take(300).for_each(|byte| *byte ^= 0x10);
+            fs::write(path, bytes).unwrap();
+        }
+        let reports = fixture.open_reports();
+        let search = || fixture.search_all(&reports, &filter, order, 100);
+        assert_eq!(search().or_else(|_| search()).unwrap(), expected);
     }
 }
 

@@ -28,6 +28,8 @@ pub(super) const INDEX_DIRECTORY: &str = "index";
 pub(super) const INDEX_LOCATION_FILE: &str = "index-location";
 /// The name of the search index, which is beside the history's index.
 pub const SEARCH_INDEX_FILE: &str = "search-index";
+/// Beside [`SEARCH_INDEX_FILE`]: which of its segments have which keys.
+pub const SEARCH_RUNS_DIRECTORY: &str = "search-index-runs";
 
 /// What every version of the ledger creates in its data directory.
 const LEDGER_ENTRIES: [&str; 2] = ["blocks", "lock"];

@@ -7,7 +7,9 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use super::directory::{INDEX_DIRECTORY, INDEX_LOCATION_FILE, LockedDirectory, SEARCH_INDEX_FILE};
+use super::directory::{
+    INDEX_DIRECTORY, INDEX_LOCATION_FILE, LockedDirectory, SEARCH_INDEX_FILE, SEARCH_RUNS_DIRECTORY,
+};
 use super::file::{
     DataFile, create_directory, create_staging_directory, describe_error, remove_directory,
     remove_file, rename_path, replace_file, sync_directory,
@@ -54,6 +56,7 @@ pub(super) fn relocate_index(
     if index_parent != data_directory {
         remove_directory(&data_directory.join(INDEX_DIRECTORY))?;
         remove_file(&data_directory.join(SEARCH_INDEX_FILE))?;
+        remove_directory(&data_directory.join(SEARCH_RUNS_DIRECTORY))?;
     }
     Ok(())
 }

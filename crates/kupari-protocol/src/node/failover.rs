@@ -164,6 +164,7 @@ impl<H: HistoryStore> Node<H> {
                 "a quorum: {connected} members are connected, and {needed} are needed"
             ));
         }
+        status.waiting_on = self.describe_transfer().or(status.waiting_on);
         status
     }
 

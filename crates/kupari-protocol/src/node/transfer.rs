@@ -30,6 +30,8 @@ type Page = (Vec<Arc<HistoryEntry>>, Option<Install>);
 #[derive(Default)]
 pub(super) struct Transfer {
     request: Option<PageRequest>,
+    /// The size of the history that this node copies, as of the latest chunk.
+    pub leader_history_bytes: u64,
     outgoing_pages: BTreeMap<ReplicaId, OutgoingPage>,
 }
 
@@ -179,6 +181,7 @@ impl<H: HistoryStore> Node<H> {
             position: PagePosition { page_id, offset },
             bytes: encoded.slice(offset as usize..end as usize),
             is_last: end == page_bytes,
+            history_bytes: self.history_end.offset,
         };
         self.effects.push_back(Effect::SendSibling { to: follower, message });
         let expiry_ms = self.now.monotonic_ms + PAGE_LIFETIME_MS;
@@ -207,6 +210,17 @@ impl<H: HistoryStore> Node<H> {
             (position == self.history_end).then(|| self.committed.encode_snapshot(position));
         let install = state.and_then(|state| self.replica.create_install(follower, state.into()));
         Ok(Some((entries, install)))
+    }
+
+    /// Describes how far this node has copied the history, while it does.
+    pub(super) fn describe_transfer(&self) -> Option<String> {
+        let (leader, total_bytes) =
+            (self.replica.get_leader()?, self.transfer.leader_history_bytes);
+        let copied_bytes = self.history.get_end().offset;
+        (self.needs_transfer() && copied_bytes < total_bytes).then(|| {
+            let (percent, total_mib) = (copied_bytes * 100 / total_bytes, total_bytes.div_ceil(1 << 20));
+            format!("a snapshot from node {leader}: {percent}% of its {total_mib} MiB of history are copied")
+        })
     }
 
     fn needs_transfer(&self) -> bool {

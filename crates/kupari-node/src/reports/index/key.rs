@@ -39,6 +39,11 @@ impl Key {
         Self(kind << VALUE_BITS | value & ((1 << VALUE_BITS) - 1))
     }
 
+    /// Returns whether this is the key of an id, a text or a fingerprint.
+    pub(super) fn is_lookup(self) -> bool {
+        matches!(self.0 >> VALUE_BITS, 1 | 2)
+    }
+
     pub fn from_party(class: Class, counterparty: AccountId) -> Self {
         let class_index = Class::ALL.iter().take_while(|&&other| other != class).count() as u64;
         Self::new(0, class_index << MEMBER_BITS | u64::from(counterparty.0))

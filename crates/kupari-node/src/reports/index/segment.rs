@@ -200,7 +200,8 @@ impl SegmentBuilder {
         Segment { summary: self.summary.clone(), postings: Postings::Memory(self.postings.clone()) }
     }
 
-    /// Writes the segment at `file_offset`. It is not synced, because it can be rebuilt.
+    /// Writes the segment at `file_offset`. It is synced, because the directory that names it
+    /// next would otherwise have to be rebuilt after a power loss.
     pub fn write_segment(&mut self, file: &File, file_offset: u64) -> io::Result<()> {
         self.sort_postings();
         let postings: Vec<u8> =
@@ -211,7 +212,15 @@ impl SegmentBuilder {
             .collect();
         let header = encode(&(&self.summary, pages, postings.len() as u64));
         let prefix = encode(&(header.len() as u32, compute_header_checksum(&header)));
-        file.write_all_at(&[prefix, header, postings].concat(), file_offset)
+        file.write_all_at(&[prefix, header, postings].concat(), file_offset)?;
+        file.sync_data()
+    }
+
+    /// Iterates over the distinct keys of ids, texts and fingerprints of a written segment.
+    pub fn iter_lookup_keys(&self) -> impl Iterator<Item = Key> {
+        let groups =
+            self.postings.chunk_by(|left, right| left >> OFFSET_BITS == right >> OFFSET_BITS);
+        groups.map(|postings| Key(postings[0] >> OFFSET_BITS)).filter(|key| key.is_lookup())
     }
 }
 

@@ -9,9 +9,12 @@ use kupari_client::api::{Direction, PaymentStatus, TextMatch, WaitingOn};
 use kupari_types::AccountId;
 use kupari_types::text::{fold_text, is_equivalent, is_same_identifier, iter_spellings};
 
-use crate::reports::PaymentSelector;
-use crate::reports::index::{Class, Key, Segment, TimeRange};
+use crate::reports::index::{Class, Key, KeysBySegment, Segment, TimeRange};
 use crate::reports::row::{Row, convert_waiting_on};
+use crate::reports::{IndexView, PaymentSelector};
+
+/// Keys of which a matching payment has at least one, and the segments that have them.
+type Lookup<'a> = (Cow<'a, [RangeInclusive<Key>]>, Arc<KeysBySegment>);
 
 /// A payment must satisfy every condition that is set.
 #[derive(Clone, Debug, Default)]
@@ -93,10 +96,28 @@ impl Filter {
         Class::ALL.into_iter().filter(is_admitted).collect()
     }
 
+    /// Finds the segments of `view` that have the id, each text, and the keys of the selector.
+    pub(super) fn locate_keys(&self, view: &IndexView) -> io::Result<Vec<Lookup<'_>>> {
+        let id_keys = self.id.as_deref().map(|id| select_keys(id, |id| Some(Key::from_id(id))));
+        let exact_keys = iter_present(&self.texts)
+            .map(|(index, text)| select_keys(text, |text| Key::from_text(index, text)))
+            .filter(|keys| !keys.is_empty());
+        let text_lookups = id_keys.into_iter().chain(exact_keys).map(|keys| {
+            let locations = view.locate_keys(&keys)?;
+            Ok((keys.into(), locations.into()))
+        });
+        let selector_lookups = self
+            .selector
+            .iter()
+            .map(|selector| Ok((Cow::from(&selector.key_ranges), selector.locate_keys(view)?)));
+        text_lookups.chain(selector_lookups).collect()
+    }
+
     /// Returns the increasing offsets of the entries of `segment` that may have a match.
     pub(super) fn find_entries(
         &self,
-        segment: &Segment,
+        (segment_index, segment): (usize, &Segment),
+        lookups: &[Lookup<'_>],
         settled_next_sequences: &[u64],
     ) -> io::Result<Vec<u64>> {
         let summary = &segment.summary;
@@ -114,17 +135,17 @@ impl Filter {
             return Ok(Vec::new());
         }
 
-        let id_keys = self.id.as_deref().map(|id| select_keys(id, |id| Some(Key::from_id(id))));
-        let exact_keys = iter_present(&self.texts)
-            .map(|(index, text)| select_keys(text, |text| Key::from_text(index, text)))
-            .filter(|keys| !keys.is_empty());
         let classes = self.list_classes().into_iter();
-        let party_keys = classes.map(|class| Key::select_parties(class, self.counterparty));
-        let text_keys = id_keys.into_iter().chain(exact_keys).map(Cow::from);
-        let selector_keys = self.selector.iter().map(|set| Cow::from(&set.key_ranges));
+        let party_keys =
+            Vec::from_iter(classes.map(|class| Key::select_parties(class, self.counterparty)));
+        let lookup_keys =
+            lookups.iter().map(|(keys, locations)| locations.select_keys(segment_index, keys));
+        if lookup_keys.clone().any(<[_]>::is_empty) {
+            return Ok(Vec::new());
+        }
         let mut intersection: Option<Vec<u64>> = None;
-        for key_ranges in text_keys.chain(selector_keys).chain([party_keys.collect()]) {
-            let mut offsets = segment.find_entries(&key_ranges)?;
+        for key_ranges in lookup_keys.chain([&party_keys[..]]) {
+            let mut offsets = segment.find_entries(key_ranges)?;
             if let Some(earlier) = &intersection {
                 offsets.retain(|offset| earlier.binary_search(offset).is_ok());
             }

@@ -41,7 +41,7 @@ pub(super) fn create_blocks(
         payments.iter().try_for_each(|payment| codec.write(payment, &mut list))?;
         blocks.push(PaymentBlock {
             entry_start,
-            first_sequence: batch.certified.header.first_sequence,
+            first_sequence: batch.get_sequences().start,
             file_offset: start as u64,
             byte_count: (list.len() - start) as u32,
             checksum: crc32fast::hash(&list[start..]),
