@@ -74,6 +74,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Many machines](measurements/many-machines.md)
 - [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
 - [Speed on one machine](measurements/one-machine-speed.md)
+- [Finality of the pipelined data plane on many machines](measurements/pipelined-finality.md)
 - [The soak test](measurements/soak.md)
 - [Throughput: the busiest payer, and bytes per payment](measurements/throughput.md)
 
