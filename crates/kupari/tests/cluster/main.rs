@@ -26,3 +26,4 @@ mod scenario;
 mod soak;
 mod storage;
 mod treasury;
+mod window;
