@@ -95,6 +95,17 @@ check_guard quorum kupari-types/src/membership/committee.rs '.div_ceil(2)' '.div
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
 check_guard skip $safety/session.rs 'self.tip == Some(*parent)' 'self.tip == Some(*parent) || !self.inherited.is_empty()'
 check_guard skip-length $protocol/payer.rs '{ MAX_SKIPPED_SEQUENCES }' '{ 0 }'
+check_guard window-slot $protocol/payer.rs 'pending.len() + 1 < step' 'pending.len() < step'
+check_guard window-timeout $protocol/payer.rs '&& age_ms < pacemaker.get_timeout_ms()
+            && !self.submitter.is_stalled()' ''
+check_guard window-funds $protocol/payments/state/balance.rs 'pending().last()' 'pending().first()'
+check_guard window-anchor $protocol/clients/anchoring.rs 'pending.len() as u64 + 1' 'pending.len().min(1) as u64 + 1'
+check_guard reported-chain $protocol/catch_up/recovery/own_batches.rs \
+    'while let Some(child) = self.find_child' 'if let Some(child) = self.find_child'
+check_guard unlocked-pending $protocol/catch_up/recovery/own_batches.rs 'state.outbox().is_pending_unconfirmed()' 'false'
+check_guard omitted-window $protocol/payments/state/pending_batch.rs 'self.omit_pending_batches();' ''
+check_guard locked-ancestors $protocol/chain/ancestors.rs 'for lock in locks.iter().rev()' 'for lock in locks.iter().rev().take(1)'
+check_guard ancestor-heads $protocol/chain/apply.rs 'keep_ancestor_heads(step, &batches);' ''
 check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
 check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
 check_guard closing-reserve kupari-contract/src/account.rs \

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{
-    AccountId, Batch, ChainTip, Header, MAX_BATCH_REMITTANCE_BYTES, MAX_LOCKED_PAYMENTS,
+    AccountId, Batch, ChainTip, Header, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES,
     PaymentList, RemittanceSet,
 };
 use rand::RngExt;
@@ -579,10 +579,11 @@ fn count_next_batch(step: &Step, queue_indexes: &[QueueIndex]) -> usize {
     queue_indexes.len()
 }
 
-/// Returns the most payments in the next batch, which shares one window with the pending ones.
+/// Returns the most payments in the next batch. All pending batches together stay within one full batch,
+/// which bounds their memory.
 fn get_max_payment_count(step: &Step) -> usize {
     let pending_count = step.state().outbox().iter_pending_payments().count();
-    step.tuning.max_batch_payments.min(MAX_LOCKED_PAYMENTS - pending_count)
+    step.tuning.max_batch_payments.min(MAX_BATCH_PAYMENTS - pending_count)
 }
 
 fn is_account_active(step: &Step) -> bool {

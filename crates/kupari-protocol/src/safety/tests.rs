@@ -147,6 +147,49 @@ fn certificate_keeps_the_locks_on_its_descendants() {
 }
 
 #[test]
+fn bundle_may_repeat_locks_and_extend_them_by_a_linked_chain() {
+    let mut fixture = Fixture::new();
+    let mut chain = Vec::new();
+    for amount in [1, 2, 3, DEPOSIT] {
+        chain.push(fixture.create_payments(&[amount]));
+        fixture.chain_mut().push(chain[chain.len() - 1].clone());
+    }
+    fixture.chain_mut().batches.truncate(1);
+    let count_new_locks = |fixture: &Fixture, indexes: &[usize]| {
+        let batches = Vec::from_iter(indexes.iter().map(|&index| chain[index].clone()));
+        let permit = fixture.get_voter().permit_endorsement(&batches, |_| None, |_| true);
+        permit.map(|permit| permit.new_locks().len())
+    };
+    for (indexes, expected) in [
+        (&[0, 1, 2][..], Ok(2)),
+        (&[1, 2], Ok(2)),
+        (&[2], Err(Refusal::Behind)),
+        // Each batch alone is funded, but not on top of its ancestors.
+        (&[1, 2, 3], Err(Refusal::Behind)),
+        (&[0, 2], Err(Refusal::InvalidBatch)),
+        (&[1, 0], Err(Refusal::InvalidBatch)),
+        (&[1, 1], Err(Refusal::InvalidBatch)),
+    ] {
+        assert_eq!(count_new_locks(&fixture, indexes), expected, "{indexes:?}");
+    }
+    let other = fixture.create_payments(&[9]);
+    fixture.endorse(&other).unwrap();
+    let objections = vec![(1, Some(other.signed().clone()))];
+    assert_eq!(count_new_locks(&fixture, &[0, 1, 2]), Err(Refusal::Objections(objections)));
+}
+
+#[test]
+fn payment_waits_for_the_certificate_of_a_skip_in_its_own_bundle() {
+    let mut fixture = Fixture::new();
+    let skip = fixture.create_skip(0);
+    fixture.chain_mut().push(skip.clone());
+    let batches = [skip, fixture.create_payments(&[1])];
+    fixture.chain_mut().batches.clear();
+    let permit = fixture.get_voter().permit_endorsement(&batches, |_| None, |_| true);
+    assert_eq!(permit, Err(Refusal::Behind));
+}
+
+#[test]
 fn child_of_an_unknown_or_conflicting_parent_waits() {
     let [mut fixture, mut other] = [Fixture::new(), Fixture::new()];
     other.endorse(&other.create_payments(&[2])).unwrap();

@@ -7,7 +7,8 @@ use kupari_protocol::message::{AggregationMessage, Bundle, ChainMessage};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::Transaction;
 use kupari_types::{
-    AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, MemberSet, PaymentList,
+    AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, MAX_LOCKED_HEADERS,
+    MemberSet, PaymentList,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -19,6 +20,8 @@ use crate::report::Outcome;
 use crate::simulation::{Event, Simulation};
 
 const MEAN_ATTACK_INTERVAL_MS: u64 = 150;
+/// How many of the latest seen batches are searched for a batch's ancestors.
+const MAX_CHAIN_SEARCH_COUNT: usize = 200;
 const MAX_PROPOSAL_COUNT: usize = 32;
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ impl Simulation {
         // Slashing and closing end a payer's chain, so most runs should not start with them.
         let is_rare_attack_due = self.rng.random_bool(0.1);
         let name = match behavior {
+            Behavior::Flood if self.rng.random() => self.propose_seen_chain(member),
             Behavior::Flood => self.propose_seen_batches(member),
             // Balances must come to rest for the run to end.
             _ if self.is_healed => return Ok(()),
@@ -200,6 +204,30 @@ impl Simulation {
             self.propose_to_random_members(aggregator, batches, 0.8);
         }
         "attack: replayed batches"
+    }
+
+    /// Has a payer's uncertified batches locked in two bundles, so that only the second may get a certificate.
+    fn propose_seen_chain(&mut self, aggregator: AccountId) -> &'static str {
+        let (seen, chains) = (&self.adversary.observations.batches, &self.checker.chains);
+        let find_uncertified = |digest: &Digest| {
+            let mut recent = seen.iter().rev().take(MAX_CHAIN_SEARCH_COUNT);
+            recent
+                .find(|batch| batch.digest() == digest && !chains.is_certified(batch.header()))
+                .cloned()
+        };
+        let tip = seen.iter().rev().take(4).choose(&mut self.rng).cloned();
+        let ancestry =
+            std::iter::successors(tip, |child| find_uncertified(&child.header().previous));
+        let mut batches = Vec::from_iter(ancestry.take(MAX_LOCKED_HEADERS));
+        batches.reverse();
+        if batches.len() < 2 {
+            return "attack: replayed batches";
+        }
+        let descendants = batches.split_off(self.rng.random_range(1..batches.len()));
+        let members = Vec::from_iter(self.membership.registry.accounts());
+        self.propose_bundle(aggregator, batches, &members);
+        self.propose_to_random_members(aggregator, descendants, 0.95);
+        "attack: certificate of a descendant"
     }
 
     pub(super) fn propose_to_random_members(

@@ -24,8 +24,8 @@ impl Simulation {
             while window.len() < MAX_WINDOW_LENGTH {
                 window.push(self.create_random_child(payer, &window));
             }
-            for batch in &window {
-                self.propose_to_random_members(payer, vec![batch.clone()], 0.85);
+            for batches in window.chunks(self.rng.random_range(1..=MAX_WINDOW_LENGTH)) {
+                self.propose_to_random_members(payer, batches.to_vec(), 0.85);
             }
         }
         "attack: window"

@@ -1,5 +1,6 @@
 //! Tests of the public API of `kupari-types`, with real signatures.
 
+mod ancestry;
 mod batch;
 mod cut;
 mod decoding;
