@@ -17,16 +17,8 @@ pub(super) fn list_locked_ancestors(step: &Step, head: &Arc<Head>) -> Vec<Certif
     let locks = chain.find_prefix(&head.header().previous).unwrap_or_default();
     // Their receipts need the totals, which this derives for locks from a snapshot.
     step.state().cut().get_tip(head.header().payer).append_checked(locks.iter().map(Arc::as_ref));
-    let mut ancestors = Vec::<CertifiedBatch>::new();
-    for lock in locks.iter().rev() {
-        let child = ancestors.last().map_or(head, |(_, child)| child);
-        let parent = (child.certify_previous(lock.header()))
-            .or_else(|| child.certify_parent(lock.header(), lock.signed().signature));
-        let Some(parent) = parent else { return Vec::new() };
-        ancestors.push((lock.clone(), parent.into()));
-    }
-    ancestors.reverse();
-    ancestors
+    let heads = head.certify_ancestors(locks.iter().map(|lock| lock.signed()));
+    locks.iter().cloned().zip(heads.into_iter().map(Arc::new)).collect()
 }
 
 /// Moves the `entries` whose heads are locks into `batches`, and precedes each payer's batches with their

@@ -51,6 +51,7 @@ pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
     keep_headers(step, replaced.collect());
     keep_stored_remittances(step, entries);
     keep_seals(step, entries);
+    keep_forgotten_descendant(step, entries);
 }
 
 /// Keeps the seals among `entries` that execute batches. A payee that is offline now will need them
@@ -94,17 +95,38 @@ pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
 
 /// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
 fn keep_stored_remittances(step: &mut Step, entries: &[CutEntry]) {
-    let locks =
-        entries.iter().flat_map(|entry| &step.state().get_locked_chain(entry.payer()).batches);
-    for lock in Vec::from_iter(locks.cloned()) {
-        let key = (lock.header().payer, lock.header().index);
-        if let Some(proof) = step.state().stored_remittances().get(&key)
-            && let Some(payments) = create_payment_proof(step, &lock)
-        {
-            let (header, remittances) = (lock.header().clone(), proof.clone());
-            let receipt = Box::new(UncertifiedReceipt { header, payments, remittances });
-            step.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
+    for entry in entries {
+        let (locks, mut has_receipt) =
+            (step.state().get_locked_chain(entry.payer()).batches.clone(), false);
+        for lock in &locks {
+            let key = (lock.header().payer, lock.header().index);
+            if let Some(proof) = step.state().stored_remittances().get(&key)
+                && let Some(payments) = create_payment_proof(step, lock)
+            {
+                let (header, remittances) = (lock.header().clone(), proof.clone());
+                let receipt = Box::new(UncertifiedReceipt { header, payments, remittances });
+                step.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
+                has_receipt = true;
+            }
         }
+        // The certificate that turns up later may be that of a descendant.
+        if has_receipt && locks.len() > 1 {
+            let headers = locks.iter().map(|lock| lock.signed().clone()).collect();
+            step.record(HistoryRecord::AppendHistory(HistoryBody::LockedChain(headers)));
+        }
+    }
+}
+
+/// Keeps the member's own head among `entries`, if it has no payments but may certify forgotten ones below it.
+fn keep_forgotten_descendant(step: &mut Step, entries: &[CutEntry]) {
+    let state = step.state();
+    if let Some(CutEntry { head, .. }) = entries.iter().find(|entry| entry.payer() == step.member)
+        && state.recovery().is_some()
+        && !head.header().has_payments()
+        && !head.header().is_seal()
+        && head.header().outflow > state.cut().get_outflow(step.member)
+    {
+        step.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
     }
 }
 

@@ -10,7 +10,7 @@ mod lost_payments;
 mod pages;
 mod progress;
 
-pub(crate) use self::forgotten_batch::{complete_receipt, list_queried_heads};
+pub(crate) use self::forgotten_batch::{complete_receipts, list_queried_heads};
 pub(crate) use self::late_details::import_late_details;
 pub(crate) use self::lost_payments::refuse_possible_duplicates;
 pub(crate) use self::pages::create_receipt_page;

@@ -9,8 +9,8 @@ use kupari_types::{AccountId, Head, Header, Receipt, ReceiptGroup, SignedHeader}
 
 use super::SentBatch;
 use super::forgotten::{
-    UncertifiedReceipt, create_forgotten_head_key, create_seal_key, create_uncertified_receipt_key,
-    get_certified_index,
+    UncertifiedReceipt, create_forgotten_head_key, create_locked_chain_key, create_seal_key,
+    create_uncertified_receipt_key, get_certified_index,
 };
 use super::totals::FeedCheckpoint;
 use crate::api::{
@@ -86,6 +86,8 @@ pub enum HistoryBody {
     Seal(Arc<Head>),
     /// A token changed something other than a payment. This entry has no event.
     Audit(Box<AuditEntry>),
+    /// Several locks of one payer that a merge has passed, for its `UncertifiedReceipt`s. This entry has no event.
+    LockedChain(Vec<SignedHeader>),
 }
 
 impl HistoryBody {
@@ -230,6 +232,13 @@ impl HistoryEntry {
         }
         if let HistoryBody::ForgottenHead(head) = &self.body {
             return vec![create_forgotten_head_key(head.header().next_sequence())];
+        }
+        if let HistoryBody::LockedChain(headers) = &self.body {
+            return Vec::from_iter(
+                headers
+                    .last()
+                    .map(|last| create_locked_chain_key(last.header.payer, last.header.index)),
+            );
         }
         if let HistoryBody::Seal(head) = &self.body {
             return vec![create_seal_key(head.header().payer, get_certified_index(head))];

@@ -71,6 +71,29 @@ pub(super) fn create_uncertified_receipt_key(payer: AccountId, index: u64) -> Ve
     [&b"u"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
 }
 
+/// Returns the key of a [`HistoryBody::LockedChain`] that ends at `index`.
+pub(super) fn create_locked_chain_key(payer: AccountId, index: u64) -> Vec<u8> {
+    [&b"w"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
+}
+
+/// Returns the heads of the ancestors of the unverified `head` that were the member's locks, oldest first.
+pub(crate) fn list_released_ancestors(
+    history: &mut dyn HistoryStore,
+    head: &Head,
+) -> io::Result<Vec<Head>> {
+    let (payer, parent_index) = (head.header().payer, get_certified_index(head).saturating_sub(1));
+    let [first, last] = [parent_index, parent_index.saturating_add(MAX_LOCKED_HEADERS as u64)]
+        .map(|index| create_locked_chain_key(payer, index));
+    for start in history.find_range(&first, &last, MAX_LOCKED_HEADERS)? {
+        if let HistoryBody::LockedChain(headers) = &history.read(start)?.0.body
+            && let ancestors @ [_, ..] = &head.certify_ancestors(headers.iter())[..]
+        {
+            return Ok(ancestors.to_vec());
+        }
+    }
+    Ok(Vec::new())
+}
+
 /// Returns the member's first `limit` forgotten heads that end at or after `sequence`.
 pub(crate) fn list_forgotten_heads(
     history: &mut dyn HistoryStore,

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{CertificateError, CertifiedHeader, Head, NO_SIGNATURE};
 use crate::crypto::Signature;
 use crate::encoding::{create_decode_error, decode_bounded_list};
-use crate::{Digest, Header, MAX_LOCKED_HEADERS};
+use crate::{Digest, Header, MAX_LOCKED_HEADERS, SignedHeader};
 
 /// Precedes the descendants. It replaces the `leaf_index` of the proof, which never has this value.
 const DESCENDANTS_MARKER: [u8; 2] = [0xff; 2];
@@ -42,6 +42,28 @@ impl Head {
             },
             signature: if self.is_from_ledger() { NO_SIGNATURE } else { signature },
         })
+    }
+
+    /// Returns the heads of the prefix of `chain` that ends with this header's parent, oldest first. Empty if
+    /// `chain` lacks that parent, or the prefix would need too many descendants.
+    pub fn certify_ancestors<'a>(
+        &self,
+        chain: impl DoubleEndedIterator<Item = &'a SignedHeader>,
+    ) -> Vec<Self> {
+        let mut heads = Vec::<Self>::new();
+        for SignedHeader { header, signature } in chain.rev() {
+            let child = heads.last().unwrap_or(self);
+            match child
+                .certify_previous(header)
+                .or_else(|| child.certify_parent(header, *signature))
+            {
+                Some(parent) => heads.push(parent),
+                None if heads.is_empty() => {}
+                None => return Vec::new(),
+            }
+        }
+        heads.reverse();
+        heads
     }
 
     /// Returns whether the certificate is that of a descendant. Such a head is never the last one in a cut.

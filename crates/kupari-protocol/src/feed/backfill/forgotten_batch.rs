@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use crate::feed::state::imports::get_import_key;
 use crate::history::forgotten::{
     find_last_uncertified_header, find_uncertified_receipt, get_certified_index,
-    list_forgotten_heads,
+    list_forgotten_heads, list_released_ancestors,
 };
 use crate::history::query::has_remittances;
 use crate::history::{HistoryBody, HistoryRecord, HistoryStore};
@@ -51,24 +51,28 @@ pub(crate) fn list_queried_heads(
     Ok(Vec::new())
 }
 
-/// Returns the receipt that the unverified `head` completes, if there is one. Its payer is a member.
-pub(crate) fn complete_receipt(
+/// Returns the receipts that the unverified `head` completes, oldest first. Its payer is a member.
+pub(crate) fn complete_receipts(
     step: &Step,
     committed: &mut Committed<'_>,
     head: &Head,
-) -> io::Result<Option<Receipt>> {
-    let (payer, payee) = (head.header().payer, step.member);
-    let index = get_certified_index(head);
-    let state = step.state();
-    let is_complete = state.get_uncovered_amount(Incoming, payer) == 0
-        && state.get_coverage(Incoming, payer).hole.is_none();
-    if !is_complete && let Some(kept) = find_uncertified_receipt(committed.history, payer, index)? {
-        let is_new = |receipt: &Receipt| {
-            state.imported_receipts().get(&get_import_key(receipt)).is_none_or(|it| it.is_partial())
-        };
-        return Ok(kept.complete_with_head(head, payee).filter(is_new));
+) -> io::Result<Vec<Receipt>> {
+    let (state, payer, mut receipts) = (step.state(), head.header().payer, Vec::new());
+    if state.get_uncovered_amount(Incoming, payer) == 0
+        && state.get_coverage(Incoming, payer).hole.is_none()
+    {
+        return Ok(receipts);
     }
-    Ok(None)
+    for head in list_released_ancestors(committed.history, head)?.iter().chain([head]) {
+        let kept = find_uncertified_receipt(committed.history, payer, get_certified_index(head))?;
+        receipts.extend(kept.and_then(|kept| kept.complete_with_head(head, step.member)));
+    }
+    // A seal and its parent's head complete the same receipt.
+    receipts.dedup();
+    receipts.retain(|receipt| {
+        state.imported_receipts().get(&get_import_key(receipt)).is_none_or(|it| it.is_partial())
+    });
+    Ok(receipts)
 }
 
 /// Asks other members for the seal of `payer` that may have executed a batch whose details the feed

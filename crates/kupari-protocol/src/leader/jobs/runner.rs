@@ -14,7 +14,7 @@ use crate::catch_up::audit::{
 use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
-use crate::feed::backfill::{complete_receipt, create_receipt_page, list_queried_heads};
+use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
@@ -133,11 +133,13 @@ impl Leader {
                 }
                 Job::CatchUp(CatchUpJob::AuditHead(head)) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        if let Some(receipt) = complete_receipt(step, committed, &head)?
-                            && let Err(error) =
+                        for receipt in complete_receipts(step, committed, &head)? {
+                            if let Err(error) =
                                 import_receipt(step, &mut self.chain, committed, &receipt)?
-                        {
-                            tracing::debug!(?error, "the stored remittances yield no receipt");
+                            {
+                                tracing::debug!(?error, "the stored remittances yield no receipt");
+                                break;
+                            }
                         }
                         compare_head(step, &mut self.chain, committed, peer, head)
                     });

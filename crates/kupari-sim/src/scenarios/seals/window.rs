@@ -199,20 +199,20 @@ fn seal_executes_the_reported_part_of_a_window_and_the_rest_is_paid_afterwards()
     simulation.finish_with_details()
 }
 
-/// Only [`PAYEE`] has the ids of a forgotten window, and it is offline while that is certified or sealed.
-fn recover_ids_from_an_offline_payee(is_sealed: bool) -> Outcome {
+/// Only [`PAYEE`] has the ids of a forgotten window, and it is offline while that is certified. Before the payer
+/// returns, `decide_window` gets the bundle of the last header.
+fn recover_ids_from_an_offline_payee(
+    decide_window: fn(&mut Simulation, &Bundle) -> Outcome,
+) -> Outcome {
     let mut config = create_window_config(10);
     config.tuning.recent_bytes = 0;
     let mut simulation = start_network(config)?;
     let payees = [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3)];
     let batches = simulation.fill_window(&payees, payees.len())?;
-    simulation.lock_batches(&batches, &list_members(2..7))?;
+    let last_bundle = simulation.lock_batches(&batches, &list_members(2..8))?;
     simulation.crash_member(PAYEE);
     simulation.crash_member(PAYER);
-    if is_sealed {
-        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
-        simulation.wait_for_seal(PAYER)?;
-    }
+    decide_window(&mut simulation, &last_bundle)?;
     simulation.restore_member(PAYER, DiskImage::default())?;
     simulation.network.filter = None;
     simulation.wait_for("the end of the recovery", |simulation| {
@@ -227,10 +227,21 @@ fn recover_ids_from_an_offline_payee(is_sealed: bool) -> Outcome {
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_forgotten_window() -> Outcome {
-    recover_ids_from_an_offline_payee(false)
+    recover_ids_from_an_offline_payee(|_, _| Ok(()))
 }
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
-    recover_ids_from_an_offline_payee(true)
+    recover_ids_from_an_offline_payee(|simulation, _| {
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)
+    })
+}
+
+/// The payer then merges only the last header.
+#[test]
+fn offline_payee_keeps_the_ids_of_a_window_that_was_certified_without_its_payer() -> Outcome {
+    recover_ids_from_an_offline_payee(|simulation, last_bundle| {
+        simulation.reveal_certificate(last_bundle, &list_members(3..8))
+    })
 }
