@@ -99,7 +99,6 @@ check_guard window-slot $protocol/payer.rs 'pending.len() + 1 < step' 'pending.l
 check_guard window-timeout $protocol/payer.rs '&& age_ms < pacemaker.get_timeout_ms()
             && !self.submitter.is_stalled()' ''
 check_guard window-funds $protocol/payments/state/balance.rs 'pending().last()' 'pending().first()'
-check_guard window-anchor $protocol/clients/anchoring.rs 'pending.len() as u64 + 1' 'pending.len().min(1) as u64 + 1'
 check_guard reported-chain $protocol/catch_up/recovery/own_batches.rs \
     'while let Some(child) = self.find_child' 'if let Some(child) = self.find_child'
 check_guard unlocked-pending $protocol/catch_up/recovery/own_batches.rs 'state.outbox().is_pending_unconfirmed()' 'false'

@@ -91,8 +91,8 @@ struct LoadSimulation {
 impl LoadSimulation {
     /// Starts the members, and runs without load until they have opened their chains and measured
     /// their links.
-    fn start(seed: u64, member_count: usize, shape: NetworkShape) -> Self {
-        let mut config = Config::create_fault_free(seed, member_count);
+    fn start(mut config: Config, shape: NetworkShape) -> Self {
+        let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
         config.parameters.settlement_interval_ms = 3_600_000;

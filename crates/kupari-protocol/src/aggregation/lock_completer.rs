@@ -15,6 +15,8 @@ const STAGGER_MS: u64 = 100;
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 /// Every fourth attempt uses this member as the aggregator.
 const SELF_ATTEMPT_PERIOD: u32 = 4;
+/// Every third attempt submits only the first lock, and the others the whole chain.
+const FIRST_LOCK_PERIOD: u32 = 3;
 
 #[derive(Clone, Default)]
 struct LockTimer {
@@ -50,10 +52,16 @@ impl LockCompleter {
             } else if timer.due_ms <= step.now_ms() {
                 let rank = timer.attempt_count % SELF_ATTEMPT_PERIOD;
                 let ranked = ranking.iter_usable(step).nth(rank as usize);
-                let lock = lock.clone();
+                let mut locks = step.state().get_locked_chain(payer).batches.clone();
+                // A conflict higher in the chain must not keep the first lock uncertified.
+                if timer.attempt_count % FIRST_LOCK_PERIOD == FIRST_LOCK_PERIOD - 1 {
+                    locks.truncate(1);
+                }
                 match ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD) {
-                    Some(ranked) => step.send(ranked, AggregationMessage::Submit(lock)),
-                    None => aggregator.request_solo_round(step, vec![lock]),
+                    Some(ranked) => locks
+                        .into_iter()
+                        .for_each(|lock| step.send(ranked, AggregationMessage::Submit(lock))),
+                    None => aggregator.request_solo_round(step, locks),
                 }
                 let exponent = (timer.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
                 timer.due_ms = step.now_ms() + (delay_ms << exponent);

@@ -138,10 +138,29 @@ impl HeldAnswers {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::AccountId;
     use kupari_types::testing::TestNetwork;
 
     use super::*;
     use crate::payments::record::PaymentsRecord;
+
+    #[test]
+    fn anchor_of_a_change_follows_every_pending_header() {
+        let network = TestNetwork::new(4, 100);
+        let mut step = Step::from_test_network(&network);
+        let mut cut = step.state().cut().clone();
+        for payments in [&[][..], &[(AccountId(1), 1)], &[(AccountId(1), 1)]] {
+            let header = network.pay(&mut cut, step.member, payments).header().clone();
+            step.record(PaymentsRecord::BuildBatch {
+                header,
+                salt_seed: [0; 16],
+                queue_indexes: Vec::new(),
+            });
+        }
+        assert_eq!(find_anchor_index(&step, step.state()), Some(3));
+        step.record(PaymentsRecord::CancelId("id".to_owned()));
+        assert_eq!(find_anchor_index(&step, step.state()), Some(4));
+    }
 
     #[test]
     fn answer_is_held_until_the_leader_knows_that_it_is_no_sole_writer() {

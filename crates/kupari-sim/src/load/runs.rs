@@ -9,7 +9,7 @@ use super::LoadSimulation;
 use crate::config::choose;
 use crate::links::{NetworkPreset, NetworkShape, Path};
 use crate::report::require;
-use crate::{Report, SimulationRng, Violation};
+use crate::{Config, Report, SimulationRng, Violation};
 
 const WINDOW_MS: u64 = 10_000;
 /// The time after a disturbance from which finality must be normal, and after the load by which
@@ -37,6 +37,9 @@ pub struct LoadOptions {
     /// Runs all members on one machine with this many cores, instead of --network.
     #[arg(long)]
     pub shared_cores: Option<std::num::NonZeroUsize>,
+    /// The most uncertified headers of a payer. With 1, each waits for the previous certificate.
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=16))]
+    pub window: u8,
     /// Decides the payments, the losses and the order of the aggregators.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -48,7 +51,9 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         Some(_) => NetworkShape::new(&vec![0; member_count], |_, _| Path::default()),
         None => NetworkShape::from_preset(options.network, member_count),
     };
-    let mut simulation = LoadSimulation::start(options.seed, member_count, shape);
+    let mut config = Config::create_fault_free(options.seed, member_count);
+    config.tuning.max_pending_batches = options.window.into();
+    let mut simulation = LoadSimulation::start(config, shape);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
     let (start_ms, mut peak_bytes) = (simulation.now_ms, BTreeMap::<_, u64>::new());
     simulation.take_sent_bytes();
@@ -111,7 +116,8 @@ pub fn check_recovery(seed: u64, member_count: Option<usize>) -> Result<Report, 
     let load_kbit_s = 2 * LOAD_KBIT_S_PER_MEMBER * member_count as u64;
     let shape = NetworkShape::from_rng(rng, member_count, load_kbit_s);
     tracing::info!(?shape);
-    let mut simulation = LoadSimulation::start(seed, member_count, shape.clone());
+    let mut simulation =
+        LoadSimulation::start(Config::create_fault_free(seed, member_count), shape.clone());
     let rate = RATE_PER_MEMBER * member_count as u64;
     simulation.rate = rate;
     simulation.run_for(WINDOW_MS);

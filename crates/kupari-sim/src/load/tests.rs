@@ -22,7 +22,7 @@ fn create_shape(sizes: &[usize]) -> NetworkShape {
 }
 
 fn start_load(shape: NetworkShape) -> LoadSimulation {
-    let mut simulation = LoadSimulation::start(0, MEMBER_COUNT, shape);
+    let mut simulation = LoadSimulation::start(Config::create_fault_free(0, MEMBER_COUNT), shape);
     simulation.rate = RATE_PER_MEMBER * MEMBER_COUNT as u64;
     simulation
 }

@@ -8,6 +8,7 @@ use kupari_types::MAX_LOCKED_HEADERS;
 
 use super::*;
 use crate::Config;
+use crate::client::AMOUNT_UNIT;
 
 /// One slot of the window stays free for a skip.
 const FULL_COUNT: usize = MAX_LOCKED_HEADERS - 1;
@@ -109,6 +110,35 @@ fn certificate_of_the_last_header_yields_every_receipt_in_order() -> Outcome {
         simulation.finish_with_details()?;
     }
     Ok(())
+}
+
+#[test]
+fn endorsers_finish_the_window_of_a_payer_that_is_gone_in_one_attempt() -> Outcome {
+    let mut config = create_window_config(7);
+    config.tuning.finish_delay_ms = 20_000;
+    let mut simulation = start_network(config)?;
+    let batches = simulation.fill_window(&[PAYEE; FULL_COUNT], FULL_COUNT)?;
+    simulation.crash_member(PAYER);
+    simulation.lock_batches(&batches, &list_members([2, 3, 4]))?;
+    simulation.wait_for("the first certificate", |simulation| {
+        simulation.checker.chains.is_certified(batches[0].header())
+    })?;
+    simulation.run_for(2_000)?;
+    assert!(simulation.checker.chains.is_certified(batches[FULL_COUNT - 1].header()));
+    simulation.finish_with_details()
+}
+
+#[test]
+fn window_spends_no_funds_twice() -> Outcome {
+    let mut config = create_window_config(4);
+    // Each payment is slightly above one unit.
+    config.members[PAYER.index()].deposit = 4 * AMOUNT_UNIT;
+    let mut simulation = start_network(config)?;
+    simulation.fill_window(&[PAYEE; 5], 3)?;
+    simulation.run_for(2_000)?;
+    let signed = simulation.checker.signed_headers[PAYER.index()].iter();
+    assert!(signed.map(|header| header.outflow).max() <= Some(u128::from(4 * AMOUNT_UNIT)));
+    simulation.finish_with_details()
 }
 
 #[test]
