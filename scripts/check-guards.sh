@@ -117,7 +117,7 @@ check_guard stored-remittances $protocol/feed/incoming/early.rs 'key.1 <= next_i
 check_guard partial-locks $safety/reduction.rs 'Ok(_) => endorsable.extend_from_slice(chain),' 'Ok(_) => {}'
 check_guard reduction-proof $protocol/aggregation/endorser/held.rs 'chain.check_double_spend(step, signed, conflict);' ''
 check_guard inherited-ids $protocol/node.rs \
-    'state.outbox(), &inherited_history' 'state.outbox(), &[]'
+    'uncommitted_entries: &inherited_history' 'uncommitted_entries: &[]'
 check_guard certified-ids $protocol/payments/id_registry.rs \
     'if self.unindexed.get(id) != Some(&state) {' \
     'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
