@@ -87,11 +87,12 @@ impl PublicKeys {
         Some((key, signature))
     }
 
-    /// Returns the sum of `z * (R + k * A - s * B)` over `items`, with a random 128-bit `z` for each,
+    /// Returns the sum of `z * (R + k * A - s * B)` over `items`, with a random odd 64-bit `z` for each,
     /// or `None` if a signer is unknown, an `R` is not a point or an `s` is not canonical.
     ///
     /// This is the ZIP 215 batch equation. `ed25519_zebra::batch` computes the same, but decodes
     /// every `A` again on each call, which is a fifth of the largest cost that a member has.
+    /// The `z` are secret and drawn anew, so an invalid item passes with probability 2^-63 per call.
     fn compute_batch_residue(
         &self,
         items: &[(AccountId, Digest, Signature)],
@@ -107,7 +108,7 @@ impl PublicKeys {
             let hash = Sha512::new_with_prefix(r_bytes).chain_update(keys.signing_key.0);
             let k =
                 Scalar::from_bytes_mod_order_wide(&hash.chain_update(message.0).finalize().into());
-            let z = Scalar::from(rng.random::<u128>());
+            let z = Scalar::from(rng.random::<u64>() | 1);
             base_scalar -= z * s;
             *key_scalars.entry(signer.index()).or_insert(Scalar::ZERO) += z * k;
             scalars.push(z);
