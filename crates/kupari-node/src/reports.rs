@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use kupari_client::LedgerClient;
 use kupari_protocol::history::HistoryPosition;
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -49,9 +50,6 @@ use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 const UNINDEXED_HISTORY_BYTES: u64 = 32 << 20;
 /// How much of the history is indexed at a time. A query may wait for one step, or do it.
 const INDEX_STEP_BYTES: u64 = 64 << 10;
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
-/// The same while the node has no index.
-const UNINDEXED_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a query waits for the index.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a query waits for this node to apply what the leader has.
@@ -85,6 +83,7 @@ pub struct Reports {
     index: Mutex<Option<SearchIndex>>,
     /// The length of the history at which the index is next extended in the background.
     maintenance_offset: AtomicU64,
+    maintenance_due: Notify,
 }
 
 impl Reports {
@@ -99,17 +98,26 @@ impl Reports {
             segment_bytes: SEGMENT_BYTES,
             index: Mutex::default(),
             maintenance_offset: maintenance_offset.into(),
+            maintenance_due: Notify::new(),
         }
+    }
+
+    /// Wakes [`Self::maintain_index`] if it has work. The core calls this after each step.
+    pub fn note_step(&self) {
+        if self.is_maintenance_due() {
+            self.maintenance_due.notify_one();
+        }
+    }
+
+    fn is_maintenance_due(&self) -> bool {
+        self.history.get_length() > self.maintenance_offset.load(Ordering::Relaxed)
     }
 
     /// Keeps the index within one step of the history's end, once there is an index.
     pub async fn maintain_index(self: Arc<Self>) {
         loop {
-            let due_offset = self.maintenance_offset.load(Ordering::Relaxed);
-            let is_near = due_offset <= self.history.get_length() + INDEX_STEP_BYTES;
-            sleep(if is_near { MAINTENANCE_INTERVAL } else { UNINDEXED_MAINTENANCE_INTERVAL })
-                .await;
-            while self.history.get_length() > self.maintenance_offset.load(Ordering::Relaxed) {
+            self.maintenance_due.notified().await;
+            while self.is_maintenance_due() {
                 let reports = self.clone();
                 let extend_index = move || reports.extend_index(reports.history.get_length());
                 let Ok(result) = spawn_blocking(extend_index).await else { return };

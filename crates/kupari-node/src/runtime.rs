@@ -30,7 +30,7 @@ use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{ApiConfig, Environment, Volume};
-use crate::storage::{Heartbeat, Identity, LagFlag, LockedDirectory, Storage, StorageError};
+use crate::storage::{Identity, LagFlag, LockedDirectory, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, NodeId, Transport, bind_listener};
 use crate::{Config, Setup, http};
 
@@ -119,7 +119,6 @@ async fn serve_until_signal(
         task_pools,
         directory_lock: None,
         lag_reporter: None,
-        heartbeat_sender: None,
     };
     let handle_signals = async {
         tokio::select! {
@@ -154,7 +153,6 @@ struct Host {
     directory_lock: Option<LockedDirectory>,
     /// A node with a fault lags too.
     lag_reporter: Option<AbortOnDropHandle<()>>,
-    heartbeat_sender: Option<AbortOnDropHandle<()>>,
 }
 
 impl Host {
@@ -243,9 +241,6 @@ impl Host {
         fetch_result?;
         let storage = result?;
         flag_result?;
-        let heartbeat = Heartbeat::open(&self.setup.config.data_directory)?;
-        let sender = send_heartbeats(heartbeat, self.backend.status.subscribe());
-        self.heartbeat_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
         Ok(storage)
     }
 
@@ -266,16 +261,6 @@ impl Host {
 
 fn is_lagging(status: &LocalStatus) -> bool {
     status.node.as_ref().is_none_or(|node| node.replication.waiting_on.is_some())
-}
-
-/// The protocol thread updates `status` in each step.
-async fn send_heartbeats(mut heartbeat: Heartbeat, mut status: watch::Receiver<LocalStatus>) {
-    while status.changed().await.is_ok() {
-        if !is_lagging(&status.borrow()) {
-            heartbeat.toggle_lock();
-        }
-        sleep(Heartbeat::MIN_INTERVAL).await;
-    }
 }
 
 async fn report_lag(mut flag: LagFlag, status: watch::Receiver<LocalStatus>) {

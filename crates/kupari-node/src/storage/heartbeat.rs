@@ -21,6 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Heartbeat {
     file: File,
     is_locked: bool,
+    next_toggle_at: Instant,
 }
 
 impl Heartbeat {
@@ -33,7 +34,17 @@ impl Heartbeat {
         Ok(Self {
             file: File::open(&path).map_err(describe_error("open", &path))?,
             is_locked: false,
+            next_toggle_at: Instant::now(),
         })
+    }
+
+    /// Toggles the lock unless it has done so within [`Self::MIN_INTERVAL`].
+    pub fn toggle_if_due(&mut self) {
+        let now = Instant::now();
+        if now >= self.next_toggle_at {
+            self.next_toggle_at = now + Self::MIN_INTERVAL;
+            self.toggle_lock();
+        }
     }
 
     /// Never blocks.
