@@ -1,6 +1,6 @@
 //! The leader's state, which is ahead of the committed one.
 
-use kupari_types::Digest;
+use kupari_types::{Digest, Header};
 
 use super::{HistorySink, MemberState, Record};
 use crate::chain::record::ChainRecord;
@@ -39,6 +39,11 @@ impl WorkingState {
 
     pub fn state(&self) -> &MemberState {
         &self.state
+    }
+
+    /// Iterates over the member's own uncertified headers, which alone the gate may sign.
+    pub fn iter_pending_headers(&self) -> impl Iterator<Item = &Header> + Clone {
+        self.state.outbox().pending().iter().map(|batch| &batch.header)
     }
 
     /// Increases whenever the cut or the ledger view changes.

@@ -203,7 +203,7 @@ impl Step {
 
     /// Returns the signatures of the pending headers below `certified`, if that is a pending one too.
     pub fn sign_ancestors(&self, certified: &Header) -> Vec<Signature> {
-        let pending = self.state().outbox().pending().iter().map(|batch| &batch.header);
+        let pending = self.working.iter_pending_headers();
         let permits = AncestorPermit::list_permits(pending, certified).into_iter();
         permits.map(|permit| self.gate.sign_ancestor(&self.membership, permit).signature).collect()
     }
