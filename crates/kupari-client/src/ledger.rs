@@ -17,9 +17,9 @@ use kupari_types::ledger::api::{
     TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
-    SettlementList, SignedCut, SignedTransaction, StatusAnswer, TimeAnswer, Transaction,
-    UpdateAnswer, UpdateQuery,
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, SettledHead,
+    SettledHeadQuery, Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer,
+    TimeAnswer, Transaction, UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
@@ -243,6 +243,19 @@ impl LedgerClient {
             .fetch_statement(request, |answer: &SettlementList| answer.query == signed_query)
             .await?
             .settlements)
+    }
+
+    /// Returns the head that `query` selects, if there is one. Its signature is not verified.
+    pub async fn find_settled_head(
+        &self,
+        query: SettledHeadQuery,
+    ) -> Result<Option<LedgerSigned<SettledHead>>, LedgerError> {
+        let request = self.connection.create_get_request("settled-head").query(&query);
+        match self.connection.send_request(request).await {
+            Ok((status, body)) => decode(&body).map(Some).or(Err(LedgerError::Malformed(status))),
+            Err(LedgerError::Refused(problem)) if problem.code == "not_found" => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns `GET /v1/accounts`, which is not signed.

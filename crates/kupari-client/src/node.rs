@@ -213,6 +213,16 @@ impl NodeClient {
         fetch_json(self.create_request(Method::GET, &path)).await
     }
 
+    /// Like [`Self::get_receipt`], with the proof that the payment has settled.
+    pub async fn get_settled_receipt(
+        &self,
+        payer: &str,
+        sequence: u64,
+    ) -> Result<ReceiptDocument, NodeError> {
+        let path = ["v1", "receipts", payer, &sequence.to_string()];
+        fetch_json(self.create_request(Method::GET, &path).query(&[("settled", true)])).await
+    }
+
     /// Makes the member fetch and apply the batch that `receipt` proves.
     pub async fn import_receipt(&self, receipt: &ReceiptDocument) -> Result<(), NodeError> {
         send(self.create_request(Method::POST, &["v1", "receipts"]).json(receipt)).await.map(drop)

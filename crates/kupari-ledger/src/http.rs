@@ -30,6 +30,7 @@ use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::SettledHeadQuery;
 use kupari_types::ledger::api::{
     DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
 };
@@ -116,6 +117,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/deposits", get(list_deposits))
         .route("/v1/transfer-ids", get(list_transfer_ids))
         .route("/v1/settlements", get(list_settlements))
+        .route("/v1/settled-head", get(get_settled_head))
         .route("/v1/transactions/{id}", get(get_transaction))
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
         .route_layer(from_fn_with_state(access, require_reader))
@@ -256,15 +258,33 @@ async fn list_settlements(
         {
             return Err(ApiError::LostBlock(height));
         }
-        let list = shared.create_settlement_reader(&publication).read_settlements(&query).map_err(
-            |error| {
-                tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
-                ApiError::UnreadableSettlement
-            },
-        )?;
+        let list = shared
+            .create_settlement_reader(&publication)
+            .read_settlements(&query)
+            .map_err(report_unreadable_settlement)?;
         Ok(create_signed_response(shared, list))
     };
     server.run_blocking(&server.file_threads, read_signed_list).await
+}
+
+async fn get_settled_head(
+    State(server): ServerState,
+    query: Result<Query<SettledHeadQuery>, QueryRejection>,
+) -> Result<impl IntoResponse, ApiError> {
+    let Query(query) = query?;
+    let read_signed_head = move |shared: &Shared| {
+        let head =
+            shared.create_settlement_reader(&shared.get_publication()).find_settled_head(query);
+        let head =
+            head.map_err(report_unreadable_settlement)?.ok_or(ApiError::UnsettledSequence)?;
+        Ok(create_signed_response(shared, head))
+    };
+    server.run_blocking(&server.file_threads, read_signed_head).await
+}
+
+fn report_unreadable_settlement(error: anyhow::Error) -> ApiError {
+    tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
+    ApiError::UnreadableSettlement
 }
 
 async fn submit_transaction(

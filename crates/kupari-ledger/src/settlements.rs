@@ -13,15 +13,17 @@ use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_mirror::{Catalog, FileName};
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{
-    BlockId, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair,
-    Settlement, SettlementList,
+    BlockId, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledHead,
+    SettledHeadQuery, SettledPair, Settlement, SettlementBlock, SettlementList,
 };
-use kupari_types::{Cut, Digest, Membership, Totals};
+use kupari_types::{AccountId, Cut, Digest, Header, Membership, Totals};
 
 use crate::storage::{decode_checked, decode_checked_prefix, encode_checked};
 
 /// Each payer's next sequence number and totals in an accepted cut.
 type CutTotals = Vec<(u64, Totals)>;
+/// Those totals, the block that wrote them, and the heads. Data version 7 did not store the heads.
+type CutFile = (CutTotals, BlockId, Vec<Header>);
 
 /// Returns the files of the cut whose window `executed` started and of the one that it matured.
 pub(crate) fn encode_settlement_files(
@@ -40,7 +42,9 @@ pub(crate) fn encode_settlement_files(
         let get_chain =
             |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
         let chains: CutTotals = membership.registry.accounts().map(get_chain).collect();
-        files.push((FileName::Cut { height, version }, encode_checked(&(chains, block))));
+        let heads = membership.registry.accounts().filter_map(|payer| accepted.get_head(payer));
+        let headers = Vec::from_iter(heads.map(|head| head.header()));
+        files.push((FileName::Cut { height, version }, encode_checked(&(chains, block, headers))));
     }
     if let Some(cut) = &executed.matured {
         files.push((FileName::Settlement(cut.block.number), encode_checked(&(cut, block))));
@@ -59,7 +63,9 @@ pub(crate) fn decode_block_id(
             .or_else(|_| decode_checked::<T>(path, bytes).map(|_| None))
     }
     match name {
-        FileName::Cut { .. } => decode_after::<CutTotals>(path, bytes),
+        FileName::Cut { .. } => decode_checked(path, bytes)
+            .map(|(_, block, _): CutFile| Some(block))
+            .or_else(|_| decode_after::<CutTotals>(path, bytes)),
         FileName::Omissions(_) => decode_after::<BTreeSet<u64>>(path, bytes),
         _ => decode_after::<MaturedCut>(path, bytes),
     }
@@ -115,6 +121,44 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
         Ok(SettlementList { query: *query, settlements })
     }
 
+    /// Answers `query`, unless its sequence number has not settled, or did so under data version 7 or earlier.
+    pub(crate) fn find_settled_head(&self, query: SettledHeadQuery) -> Result<Option<SettledHead>> {
+        let (mut low, mut high) = (0, self.find_number(u64::MAX).unwrap_or(0));
+        let (mut first_sequence, mut found) = (1, None);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            match self.find_next_sequence(middle, query.payer)? {
+                Some((block, next_sequence)) if next_sequence > query.sequence => {
+                    (high, found) = (block.number - 1, Some(block));
+                }
+                earlier => (low, first_sequence) = (middle, earlier.map_or(1, |(_, next)| next)),
+            }
+        }
+        let Some(block) = found else { return Ok(None) };
+        let Some((&name, &digest)) = find_cut(self.catalog, block.checkpoint_height) else {
+            return Ok(None);
+        };
+        let file = decode_checked_prefix::<CutFile>(name, &(self.read_file)(name, digest)?);
+        let mut headers = file.into_iter().flat_map(|(_, _, headers)| headers);
+        let header = headers.find(|header| header.payer == query.payer);
+        Ok(header.map(|header| SettledHead { block, first_sequence, header }))
+    }
+
+    /// Returns the latest settlement up to `last_number` that is no gap, and the next sequence number of `payer` in it.
+    fn find_next_sequence(
+        &self,
+        mut last_number: u64,
+        payer: AccountId,
+    ) -> Result<Option<(SettlementBlock, u64)>> {
+        while let Some(MaturedCut { block, .. }) = self.find_matured_cut(last_number)? {
+            if let Some(chains) = self.read_cut_totals(block.checkpoint_height)? {
+                return Ok(Some((block, chains.get(payer.index()).map_or(1, |chain| chain.0))));
+            }
+            last_number = block.number - 1;
+        }
+        Ok(None)
+    }
+
     /// Returns whether settlement `number` is a gap.
     pub(crate) fn is_gap(&self, number: u64) -> Result<bool> {
         let cut = self.read_value::<MaturedCut>(FileName::Settlement(number))?;
@@ -162,10 +206,8 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
 #[cfg(test)]
 mod tests {
     use kupari_contract::{AuthenticatedTransaction, Contract};
-    use kupari_types::ledger::{DAY_MS, SettlementBlock, SignedTransaction, Transaction};
+    use kupari_types::ledger::{DAY_MS, SignedTransaction, Transaction};
     use kupari_types::testing::TestNetwork;
-
-    use kupari_types::AccountId;
 
     use super::*;
 

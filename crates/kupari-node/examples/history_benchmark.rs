@@ -178,7 +178,7 @@ fn create_entry(
         signature,
         salt_seed: [0; 16],
         payments,
-        totals: Vec::new(),
+        rows: Default::default(),
     });
     Arc::new(HistoryEntry { time_ms: 0, body })
 }

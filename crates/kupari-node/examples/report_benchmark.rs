@@ -97,7 +97,7 @@ impl Generator {
             signature: SIGNATURE,
             salt_seed: [0; 16],
             payments,
-            totals: Vec::new(),
+            rows: Default::default(),
         });
         history.append(Arc::new(HistoryEntry { time_ms, body }))?;
 

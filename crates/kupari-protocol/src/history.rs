@@ -30,8 +30,8 @@ pub use memory::MemoryHistory;
 pub use query::OwnPayment;
 pub use read_hint::{HistoryQuery, ReadHint};
 pub(crate) use record::HistoryRecord;
-pub use sent::SentBatch;
 pub(crate) use sent::split_payments;
+pub use sent::{SentBatch, SentRows};
 pub(crate) use sink::HistorySink;
 pub use totals::FeedCheckpoint;
 

@@ -17,7 +17,8 @@ pub struct Tuning {
     pub feed_checkpoint_bytes: u64,
     /// The memory for other members' applied batches. A peer that is further behind gets a cut.
     pub recent_bytes: usize,
-    /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`].
+    /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`]. One step builds it,
+    /// so the default is lower, and the window carries the rest: see `journal/decisions/rows-and-receipts.md`.
     pub max_batch_payments: usize,
     /// The most uncertified headers of this member, at most [`kupari_types::MAX_LOCKED_HEADERS`].
     pub max_pending_batches: usize,

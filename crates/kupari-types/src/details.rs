@@ -200,6 +200,14 @@ impl DetailsProof {
         siblings.filter(|(_, is_left)| *is_left).fold(0, |sum, (it, _)| sum.saturating_add(it.sum))
     }
 
+    /// Splits a verified proof into proofs of at most [`BLOCK_PAYMENTS`].
+    pub fn split_into_blocks(self) -> Vec<Self> {
+        match self.payments.len() {
+            0..=BLOCK_PAYMENTS => vec![self],
+            _ => self.split(BLOCK_PAYMENTS, |_| true),
+        }
+    }
+
     /// Splits a verified proof into proofs of `part_length` payments, which is a power of two, and
     /// returns those whose `first_index` satisfies `is_selected`. A part of length 1 hides the seed.
     pub(crate) fn split(&self, part_length: usize, is_selected: impl Fn(u32) -> bool) -> Vec<Self> {

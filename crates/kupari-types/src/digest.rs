@@ -62,6 +62,7 @@ pub enum Domain {
     TotalsBranch = 76,
     AncestorNode = 77,
     AncestorRoot = 78,
+    LedgerSettledHead = 79,
 }
 
 /// A SHA-256 output.

@@ -6,6 +6,7 @@ mod fraud_proof;
 mod governance;
 mod lineage;
 mod owner;
+mod settled_head;
 mod settlement;
 mod signed;
 mod update;
@@ -25,6 +26,7 @@ pub use self::governance::{
 };
 pub use self::lineage::{BlockId, Lineage};
 pub use self::owner::{MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
+pub use self::settled_head::{SettledHead, SettledHeadQuery};
 pub use self::settlement::{
     DAY_MS, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount,
     SettledPair, Settlement, SettlementBlock, SettlementList,

@@ -68,6 +68,6 @@ pub use remittance::{
     MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceProof,
     RemittanceSet,
 };
-pub use rows::{MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Row, RowLeaf, RowProof};
+pub use rows::{MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Row, RowLeaf, RowProof, RowTree};
 pub use time::Time;
 pub use totals::Totals;

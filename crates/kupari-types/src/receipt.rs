@@ -10,8 +10,7 @@ use crate::encoding::decode_bounded_list;
 use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
     AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
-    DetailsProof, Head, HeaderBody, MerkleTree, PaymentList, Remittance, RemittanceProof, RowLeaf,
-    RowProof,
+    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, RowLeaf, RowProof,
 };
 
 /// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
@@ -84,10 +83,7 @@ impl PaymentProof {
         if let Some(payments) = payments.as_legacy() {
             return Some(Self::Legacy(payments.select_chunks(payee)));
         }
-        let leaves = Vec::from_iter(payments.iter_leaves(totals));
-        let row_index = leaves.iter().position(|leaf| leaf.row.payee == payee)?;
-        let tree = MerkleTree::new(leaves.iter().map(RowLeaf::compute_digest).collect());
-        Some(Self::Row(RowProof { leaf: leaves[row_index], path: tree.create_proof(row_index) }))
+        payments.build_tree(totals).create_proof(payee).map(Self::Row)
     }
 
     /// Returns the proof for `payee`, if `batch` pays it and has [its totals](Batch::get_totals).
@@ -233,13 +229,12 @@ impl Receipt {
     }
 
     /// Splits a verified receipt into receipts of at most [`BLOCK_PAYMENTS`], unless its format is 1 or 2.
-    pub fn split_into_blocks(self) -> Vec<Self> {
-        let Some(details) = self.get_details().filter(|it| it.payments.len() > BLOCK_PAYMENTS)
-        else {
+    pub fn split_into_blocks(mut self) -> Vec<Self> {
+        let is_large = |proof: &mut RemittanceProof| matches!(proof, RemittanceProof::Row(details) if details.payments.len() > BLOCK_PAYMENTS);
+        let Some(RemittanceProof::Row(details)) = self.remittances.take_if(is_large) else {
             return vec![self];
         };
-        let blocks = details.split(BLOCK_PAYMENTS, |_| true);
-        blocks.into_iter().map(|block| self.with_details(block)).collect()
+        details.split_into_blocks().into_iter().map(|block| self.with_details(block)).collect()
     }
 
     /// Returns a receipt for each payment of a verified receipt whose sequence number satisfies

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{create_decode_error, decode_varint, encode_varint};
 use crate::legacy::SortedPayments;
-use crate::{AccountId, Digest, Domain, MerkleProof, Totals};
+use crate::{AccountId, Digest, Domain, MerkleProof, MerkleTree, Totals};
 
 /// The largest number of payments in one batch.
 pub const MAX_BATCH_PAYMENTS: usize = 262_144;
@@ -66,6 +66,20 @@ impl RowLeaf {
     /// Returns the digest of this leaf.
     pub fn compute_digest(&self) -> Digest {
         Digest::compute(Domain::Row, self)
+    }
+}
+
+/// The rows of a batch with their Merkle tree.
+pub struct RowTree {
+    leaves: Vec<RowLeaf>,
+    tree: MerkleTree,
+}
+
+impl RowTree {
+    /// Returns the proof of the row of `payee`, if there is one.
+    pub fn create_proof(&self, payee: AccountId) -> Option<RowProof> {
+        let index = self.leaves.binary_search_by_key(&payee, |leaf| leaf.row.payee).ok()?;
+        Some(RowProof { leaf: self.leaves[index], path: self.tree.create_proof(index) })
     }
 }
 
@@ -136,6 +150,13 @@ impl PaymentList {
             *next_offset = first_offset.saturating_add(row.payment_count);
             Some(RowLeaf { row, first_offset, total })
         })
+    }
+
+    /// Builds the tree of `rows_root`, given each row's total after the batch.
+    pub fn build_tree(&self, totals: impl IntoIterator<Item = u64>) -> RowTree {
+        let leaves = Vec::from_iter(self.iter_leaves(totals));
+        let tree = MerkleTree::new(leaves.iter().map(RowLeaf::compute_digest).collect());
+        RowTree { leaves, tree }
     }
 
     /// Iterates over the entry in `totals` of each row's payee. A legacy list has none.

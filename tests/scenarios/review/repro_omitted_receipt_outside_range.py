@@ -45,7 +45,10 @@ def reproduce_fault():
         def list_ranges():
             return [event["data"] for event in payee.read_feed() or [] if event["type"] == "payment.missing_range"]
 
-        ranges = require_value(wait_until(list_ranges, 150, 1), "the feed reports a range")
+        require_value(wait_until(list_ranges, 150, 1), "the feed reports a range")
+        # The omitted payment and the last one each have a timeout.
+        wait_until(lambda: sum(credit_events(payee.read_feed() or []).values()) >= sum(AMOUNTS), 90, 1)
+        ranges = list_ranges()
         events = require_value(wait_until(payee.read_feed, 20), "the feed is readable")
         print_log([(event["type"], event["data"]) for event in events])
         if (credited := sum(credit_events(events).values())) != sum(AMOUNTS):

@@ -1,5 +1,7 @@
 //! Receipts as JSON.
 
+mod settlement;
+
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
@@ -9,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+pub use self::settlement::ReceiptSettlement;
 use super::RemittanceDetails;
 use crate::amount::minor_units;
 
@@ -41,6 +44,10 @@ pub struct ReceiptDocument {
     pub details: Option<RemittanceDetails>,
     /// The header, certificate and Merkle paths, in Base64. The other fields are derived from it.
     pub proof: String,
+    /// Only with `settled=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub settlement: Option<ReceiptSettlement>,
 }
 
 /// Rejects unknown keys, which a reader of a valid receipt would take as proven.
@@ -121,6 +128,7 @@ impl ReceiptDocument {
             details: Some(RemittanceDetails::new(transfer.remittance))
                 .filter(|details| *details != RemittanceDetails::default()),
             proof: BASE64_STANDARD.encode(encode_proof(receipt, membership.roster())),
+            settlement: None,
         })
     }
 
@@ -177,6 +185,10 @@ impl ReceiptDocument {
             (self.id == expected.id, Mismatch("id")),
             (self.reference == expected.reference, Mismatch("reference")),
             (self.details == expected.details, Mismatch("details")),
+            (
+                self.settlement.as_ref().is_none_or(|it| it.verify(membership, &receipt)),
+                Mismatch("settlement"),
+            ),
         ];
         checks
             .into_iter()

@@ -28,6 +28,8 @@ pub(crate) enum ApiError {
     UnreadableBlock(u64),
     #[error("the transaction is neither queued nor recent")]
     UnknownTransaction,
+    #[error("sequence has not settled, or an earlier release has settled it")]
+    UnsettledSequence,
     #[error("the record of a settlement cannot be read")]
     UnreadableSettlement,
     #[error("this call needs a credential of a member of network {network_id}")]
@@ -89,7 +91,7 @@ impl IntoResponse for ApiError {
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded", true),
-            Self::UnknownPath | Self::UnknownBlock(_) => {
+            Self::UnknownPath | Self::UnknownBlock(_) | Self::UnsettledSequence => {
                 (StatusCode::NOT_FOUND, "not_found", false)
             }
             Self::UnreadableBlock(_) => {

@@ -1,17 +1,24 @@
 //! Export and import of receipts.
 
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
-use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument};
+use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument, ReceiptSettlement};
 use kupari_protocol::api::{FeedRequest, Permission, Request, RequestError, Response};
-use kupari_types::MAX_RECEIPT_BYTES;
+use kupari_types::ledger::SettledHeadQuery;
+use kupari_types::{MAX_RECEIPT_BYTES, Receipt};
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
 
-use super::ApiState;
 use super::account::expect_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{NoParameters, Path, Query, read_body};
 use super::json::parse_object;
+use super::reports::get_reports;
+use super::{Api, ApiState};
 use crate::handle::create_stopping_error;
 
 /// The largest receipt in Base64, with room for the other fields and for escaped characters.
@@ -20,19 +27,31 @@ const MAX_DOCUMENT_BYTES: usize = MAX_RECEIPT_BYTES * 3 / 2;
 /// The receipts that are built at once. Each may take the protocol thread for a whole batch.
 pub(super) const MAX_THREADS: usize = 2;
 
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReceiptQuery {
+    /// Adds the ledger's proof of when the payment settled. The response is 404 until it has.
+    #[serde(default)]
+    settled: bool,
+}
+
 /// Get the receipt of a payment that the member sent or received
 #[utoipa::path(
     get, path = "/v1/receipts/{payer}/{sequence}", tag = "receipts",
     params(
         ("payer" = String, Path, description = "The payer's name.", example = "member-0"),
         ("sequence" = u64, Path, description = "The payment's sequence number.", example = 1),
+        ReceiptQuery,
     ),
     responses((status = 200, description = "The receipt.", body = ReceiptDocument)),
 )]
 pub(super) async fn get_receipt(
     api: ApiState,
     _: Caller,
-    _: Query<NoParameters>,
+    Query(query): Query<ReceiptQuery>,
     Path((payer_name, sequence)): Path<(String, String)>,
 ) -> Result<HttpResponse, ApiError> {
     let membership = api.node.membership();
@@ -52,18 +71,48 @@ pub(super) async fn get_receipt(
         Ok(Response::Receipt(receipt)) => {
             let membership = membership.clone();
             permit
-                .run_blocking(move || ReceiptDocument::new(&membership, &receipt, sequence))
+                .run_blocking(move || {
+                    let receipt = receipt.select_payments(|other| other == sequence).pop()?;
+                    Some((ReceiptDocument::new(&membership, &receipt, sequence)?, receipt))
+                })
                 .await?
         }
         Ok(_) => return Err(ApiError::unexpected_response()),
         Err(RequestError::NotFound) => None,
         Err(error) => return Err(error.into()),
     };
-    let document = document.ok_or_else(|| {
+    let (mut document, receipt) = document.ok_or_else(|| {
         let detail = format!("this member has no saved payment {sequence} of {payer_name}");
         ApiError::new(ErrorCode::NotFound, "sequence", detail)
     })?;
+    if query.settled {
+        document.settlement = Some(fetch_settlement(&api, &receipt, sequence).await?);
+    }
     api.read_budget.create_json_response(&document)
+}
+
+async fn fetch_settlement(
+    api: &Api,
+    receipt: &Receipt,
+    sequence: u64,
+) -> Result<ReceiptSettlement, ApiError> {
+    let (reports, query) =
+        (get_reports(api)?, SettledHeadQuery { payer: receipt.payer(), sequence });
+    let Ok(Ok(head)) = timeout(LEDGER_TIMEOUT, reports.ledger.find_settled_head(query)).await
+    else {
+        return Err(
+            RequestError::NotReady("the ledger's proof of the settlement".to_owned()).into()
+        );
+    };
+    let create_error = |detail: &str| ApiError::new(ErrorCode::NotFound, "settled", detail);
+    let head = head.ok_or_else(|| {
+        create_error("the payment has not settled, or an earlier release has settled it")
+    })?;
+    ReceiptSettlement::new(api.node.membership(), receipt, head).ok_or_else(|| {
+        create_error(
+            "the payer's settled head follows a seal, and does not show that it kept this payment",
+        )
+    })
 }
 
 /// Import a receipt

@@ -157,7 +157,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
     match &entry.body {
         HistoryBody::Sent(batch) => {
             let header = &batch.certified.header;
-            let payments = batch.payments.iter().zip(header.first_sequence..);
+            let payments = batch.payments.iter().zip(batch.get_sequences().start..);
             payments
                 .map(|(payment, sequence)| {
                     (Some(header), convert_payment(payment, PaymentStatus::Saved { sequence }))

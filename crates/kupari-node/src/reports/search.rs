@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Order;
 use kupari_protocol::api::{ListQuery, Listing, MAX_LIST_LIMIT, PaymentStatus, PaymentView};
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Receipt};
 
 pub(super) use self::budget::PageBudget;
 use self::budget::READ_COST;
@@ -249,7 +249,7 @@ impl Search {
         Ok(Continue(()))
     }
 
-    /// Returns the payers whose batches in `entry` a later entry of the searched history repeats,
+    /// Returns the payers whose receipts in `entry` a later entry of the searched history repeats,
     /// with the details that they may have lacked.
     fn list_superseded_payers(
         &self,
@@ -259,7 +259,9 @@ impl Search {
         late_segments: &[&Segment],
     ) -> Result<Vec<AccountId>, ReportError> {
         let mut payers = Vec::new();
-        for header in entry.iter_headers() {
+        for receipt in entry.get_receipts() {
+            let (header, Range { start, end }) =
+                (&receipt.certified.header, receipt.get_sequences());
             let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
             for segment in late_segments {
                 let sequences = segment.summary.find_sequences(header.payer);
@@ -273,8 +275,13 @@ impl Search {
             // The key omits the generation of the chain, so it also selects other batches.
             for late_offset in late_offsets {
                 let (late_entry, _) = scanner.read_entry(late_offset)?;
-                let mut batches = late_entry.iter_headers().map(|late| (late.payer, late.index));
-                if batches.any(|batch| batch == (header.payer, header.index)) {
+                let is_repeat = |late: &Receipt| {
+                    let sequences = late.get_sequences();
+                    late.certified.header == *header
+                        && sequences.start < end
+                        && start < sequences.end
+                };
+                if late_entry.get_receipts().iter().any(is_repeat) {
                     payers.push(header.payer);
                     break;
                 }

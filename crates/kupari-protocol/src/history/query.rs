@@ -49,7 +49,7 @@ pub(super) fn iter_own_payments<'a>(
 ) -> Box<dyn Iterator<Item = OwnPayment> + 'a> {
     match &entry.body {
         HistoryBody::Sent(batch) => {
-            let sequences = batch.certified.header.first_sequence..;
+            let sequences = batch.get_sequences().start..;
             let payments = batch.payments.iter().zip(sequences).skip(skip_count);
             let selected = payments.filter(move |(it, _)| is_selected(it.id()));
             Box::new(
@@ -338,7 +338,7 @@ mod tests {
 
     use kupari_types::legacy::MAX_BATCH_PAYMENTS;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, Remittance};
+    use kupari_types::{Cut, ReceiptGroup, Remittance};
 
     use super::*;
     use crate::MAX_PEER_MESSAGE_BYTES;
@@ -367,6 +367,29 @@ mod tests {
                 .append(Arc::new(HistoryEntry { time_ms: 0, body: HistoryBody::Sent(batch) }))?;
         }
         Ok(history)
+    }
+
+    #[test]
+    fn late_details_omit_the_payments_that_were_imported_or_are_outside_the_range() -> io::Result<()>
+    {
+        let (network, [payer, payee]) = (TestNetwork::new(4, 0), PAIR);
+        let (mut cut, history) = (Cut::new(&network.membership), &mut MemoryHistory::default());
+        network.pay(&mut cut, payer, &[]);
+        let payments = Vec::from_iter(
+            (1..=5)
+                .map(|amount| (payee, amount, Remittance::new(amount.to_string(), String::new()))),
+        );
+        let row = network.pay_with_receipts(&mut cut, payer, &payments).remove(0);
+        let sum = ReceiptGroup::new(Receipt { remittances: None, ..row.clone() });
+        history.append(Arc::new(HistoryEntry { time_ms: 0, body: HistoryBody::Received(sum) }))?;
+        assert_eq!(select_new_details(history, row.clone(), 1..6)?, std::slice::from_ref(&row));
+        for receipt in row.select_payments(|sequence| [2, 5].contains(&sequence)) {
+            let body = HistoryBody::DetailsReceived(receipt);
+            history.append(Arc::new(HistoryEntry { time_ms: 0, body }))?;
+        }
+        let expected = row.select_payments(|sequence| [1, 3].contains(&sequence));
+        assert_eq!(select_new_details(history, row, 1..4)?, expected);
+        Ok(())
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use kupari_types::{Receipt, ReceiptGroup};
 
-use crate::history::{HistoryBody, HistoryEntry};
+use crate::history::{HistoryBody, HistoryEntry, SentBatch};
 
 /// Receives the history entries that records produce.
 pub(crate) enum HistorySink<'a> {
@@ -22,6 +22,16 @@ impl HistorySink<'_> {
             Self::Preview(observe) => observe(&HistoryEntry { time_ms, body: create_body() }),
             Self::Collect(entries) => entries.push(HistoryEntry { time_ms, body: create_body() }),
         }
+    }
+
+    /// Adds the entries of a saved batch. A preview needs only its ids, and so gets it whole.
+    pub(crate) fn push_sent(&mut self, time_ms: u64, create_batch: impl FnOnce() -> SentBatch) {
+        let Self::Collect(entries) = self else {
+            return self.push(time_ms, || HistoryBody::Sent(create_batch()));
+        };
+        let blocks = create_batch().split_into_blocks().into_iter();
+        entries
+            .extend(blocks.map(|block| HistoryEntry { time_ms, body: HistoryBody::Sent(block) }));
     }
 
     /// Adds each block of `receipt` to the last entry if they can share their encoding, or else to a new one.

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kupari_client::amount::format_decimal;
-use kupari_client::api::ReceiptDocument;
+use kupari_client::api::{ReceiptDocument, ReceiptSettlement};
+use kupari_client::time::format_timestamp;
 use kupari_files::read_text;
 use kupari_types::CertificateVerifier;
 use serde_json::json;
@@ -31,6 +32,9 @@ enum Action {
         /// The payment's sequence number, as kupari payments and statements show it.
         #[arg(long, value_name = "NUMBER")]
         sequence: u64,
+        /// Add the ledger's proof of when the payment settled. Fails until it has.
+        #[arg(long)]
+        settled: bool,
         #[command(flatten)]
         connection: ConnectionArgs,
     },
@@ -56,9 +60,12 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let (status, document) = match args.action {
-        Action::Export { payer, sequence, connection } => {
+        Action::Export { payer, sequence, settled, connection } => {
             let client = connection.create_client()?;
-            let document = client.call(|node| node.get_receipt(&payer, sequence)).await?;
+            let document = match settled {
+                true => client.call(|node| node.get_settled_receipt(&payer, sequence)).await?,
+                false => client.call(|node| node.get_receipt(&payer, sequence)).await?,
+            };
             println!("{}", serde_json::to_string_pretty(&document)?);
             return Ok(());
         }
@@ -90,6 +97,7 @@ pub async fn run(args: Args) -> Result<()> {
         reference,
         details,
         proof: _,
+        settlement,
     } = document;
     if args.json {
         let result = json!({
@@ -103,6 +111,8 @@ pub async fn run(args: Args) -> Result<()> {
             "id": id,
             "reference": reference,
             "details": details,
+            "statement": settlement.as_ref().map(|settlement| settlement.statement),
+            "settled_at": settlement.map(|it| format_timestamp(it.settled_at).to_string()),
         });
         println!("{result}");
     } else {
@@ -116,6 +126,9 @@ pub async fn run(args: Args) -> Result<()> {
         let texts = id.as_deref().map(|id| ("id", id)).into_iter().chain(details.list_fields());
         for (name, text) in texts.filter(|(_, text)| !text.is_empty()) {
             println!("{name}: {text:?}");
+        }
+        if let Some(ReceiptSettlement { settled_at, statement, .. }) = settlement {
+            println!("settled: {} in statement {statement}", format_timestamp(settled_at));
         }
         println!("network: {network_id}");
     }

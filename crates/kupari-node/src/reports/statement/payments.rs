@@ -29,15 +29,18 @@ impl Period {
         let segments = segments
             .filter(|segment: &&Segment| segment.summary.sequences.iter().any(overlaps_period));
 
-        // By payer and first sequence number, the late entry of each batch that is not visited yet.
-        let mut late_offsets = HashMap::new();
+        // By payer and first sequence number, the late entries of each batch that is not visited yet.
+        let mut late_offsets = HashMap::<_, Vec<_>>::new();
         scan_entries(
             view,
             segments.clone().filter(|segment| segment.summary.has_late_entry),
             |offset, entry| {
-                let headers = entry.iter_headers().filter(|_| is_late(entry));
-                late_offsets
-                    .extend(headers.map(|header| ((header.payer, header.first_sequence), offset)));
+                for header in entry.iter_headers().filter(|_| is_late(entry)) {
+                    late_offsets
+                        .entry((header.payer, header.first_sequence))
+                        .or_default()
+                        .push(offset);
+                }
                 Ok(())
             },
         )?;
@@ -46,8 +49,10 @@ impl Period {
         scan_entries(view, segments, |_, entry| {
             let mut late_entries = Vec::new();
             for header in entry.iter_headers() {
-                if let Some(offset) = late_offsets.remove(&(header.payer, header.first_sequence)) {
-                    late_entries.push(late_scanner.read_entry(offset)?.0);
+                if let Some(offsets) = late_offsets.remove(&(header.payer, header.first_sequence)) {
+                    for offset in offsets {
+                        late_entries.push(late_scanner.read_entry(offset)?.0);
+                    }
                 } else if is_late(entry) {
                     return Ok(());
                 }
@@ -58,7 +63,7 @@ impl Period {
                 let late_remittance = late_rows.remove(&key).and_then(|late| late.remittance);
                 visit_row(key.1, Row { remittance: row.remittance.or(late_remittance), ..row })
             })?;
-            // A dishonest payer's first receipt may have had only some of the batch's payments.
+            // The first receipt may have had only some of the batch's payments, or only their sum.
             late_rows.into_iter().try_for_each(|(key, row)| visit_row(key.1, row))
         })
     }

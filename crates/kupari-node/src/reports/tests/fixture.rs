@@ -178,7 +178,7 @@ impl Fixture {
                         signature: SIGNATURE,
                         salt_seed: [0; 16],
                         payments,
-                        totals: Vec::new(),
+                        rows: Default::default(),
                     }),
                     rows,
                 );

@@ -124,7 +124,7 @@ pub fn create_batch_entry(
         signature,
         salt_seed: [0; 16],
         payments,
-        totals: Vec::new(),
+        rows: Default::default(),
     });
     Arc::new(HistoryEntry { time_ms: 0, body })
 }

@@ -2,7 +2,7 @@
 
 use kupari_types::{Head, PaymentList};
 
-use crate::history::{HistoryBody, SentBatch};
+use crate::history::SentBatch;
 use crate::state::{HistorySink, MemberState};
 
 impl MemberState {
@@ -74,7 +74,7 @@ impl MemberState {
             );
         }
         if !batch.payments.is_empty() {
-            history.push(self.time_ms, || {
+            history.push_sent(self.time_ms, || {
                 let payments = batch.payments.into_iter().map(|(_, payment)| payment).collect();
                 let later_batches = self.payments.outbox.pending().iter().take(later_count);
                 let later_payments = later_batches.flat_map(|batch| &batch.payments);
@@ -86,12 +86,7 @@ impl MemberState {
                         later_rows.iter_payee(payee).map(|row| row.amount).sum();
                     self.chain.cut.get_totals(self.member).get(payee) - later_amount
                 };
-                HistoryBody::Sent(SentBatch::new(
-                    head.clone(),
-                    batch.salt_seed,
-                    payments,
-                    get_total,
-                ))
+                SentBatch::new(head.clone(), batch.salt_seed, payments, get_total)
             });
         }
     }

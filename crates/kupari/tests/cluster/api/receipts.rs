@@ -1,10 +1,10 @@
 //! Receipts as auditors get them: edited, or saved by another program.
 
-use kupari_client::api::{ErrorCode, NewPayment, Problem};
+use kupari_client::api::{ErrorCode, NewPayment, Problem, ReceiptDocument};
 use serde_json::json;
 
-use super::{FIRST_NODE, LONG_WAIT, create_request};
-use crate::harness::{Cluster, expect_failure, expect_success, run_kupari};
+use super::{FIRST_NODE, LONG_WAIT, create_request, expect_problem};
+use crate::harness::{Cluster, expect_failure, expect_success, run_kupari, wait_until};
 
 #[tokio::test]
 async fn receipt_is_valid_only_if_all_that_it_shows_is_proven() {
@@ -46,5 +46,49 @@ async fn receipt_is_valid_only_if_all_that_it_shows_is_proven() {
             let problem: Problem = import_text(edited).await.json().await.unwrap();
             assert!(problem.status == 400 && problem.code != ErrorCode::MalformedBody, "{problem}");
         }
+    }
+}
+
+#[tokio::test]
+async fn settled_receipt_proves_offline_when_its_payment_settled() {
+    let cluster = Cluster::start(4).await;
+    let (payee, path) = (cluster.create_client(0), cluster.directory().join("receipt.json"));
+    let verify_receipt = async |receipt: &ReceiptDocument| {
+        std::fs::write(&path, json!(receipt).to_string()).unwrap();
+        let [path, genesis] =
+            [&path, cluster.genesis_file()].map(|it| it.to_str().unwrap().to_owned());
+        run_kupari(["receipt", "verify", &path, "--genesis", &genesis]).await
+    };
+    let mut receipts = Vec::<ReceiptDocument>::new();
+    for id in ["a", "b", "c"] {
+        let sequence = cluster.pay(id, 1, 0, 5).await.sequence.unwrap();
+        let fetch_receipt =
+            async || payee.call(|node| node.get_settled_receipt("member-1", sequence)).await;
+        wait_until("the payee has the payment", async || {
+            payee.call(|node| node.get_receipt("member-1", sequence)).await.ok()
+        })
+        .await;
+        assert_eq!(expect_problem(fetch_receipt().await), (ErrorCode::NotFound, "settled".into()));
+        expect_success(cluster.run_as_member(1, "settle").await);
+        receipts.push(wait_until("it has settled", async || fetch_receipt().await.ok()).await);
+    }
+    for (receipt, number) in receipts.iter().zip(1..) {
+        let arguments = format!("receipt export --payer member-1 --sequence {number} --settled");
+        let exported = expect_success(cluster.run_as_member(1, &arguments).await);
+        assert_eq!(serde_json::from_str::<ReceiptDocument>(&exported).unwrap(), *receipt);
+        let request = create_request(&cluster, FIRST_NODE, &format!("GET /v1/statements/{number}"));
+        let statement: serde_json::Value = request.send().await.unwrap().json().await.unwrap();
+        let expected =
+            format!("settled: {} in statement {number}", statement["settled_at"].as_str().unwrap());
+        assert!(expect_success(verify_receipt(receipt).await).contains(&expected), "{expected}");
+    }
+    let mut backdated = receipts[1].settlement.clone().unwrap();
+    backdated.settled_at = receipts[0].settlement.as_ref().unwrap().settled_at;
+    for settlement in
+        [Some(backdated), receipts[0].settlement.clone(), receipts[2].settlement.clone()]
+    {
+        expect_failure(
+            verify_receipt(&ReceiptDocument { settlement, ..receipts[1].clone() }).await,
+        );
     }
 }

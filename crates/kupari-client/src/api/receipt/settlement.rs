@@ -1,0 +1,51 @@
+//! The part of a receipt that proves when its payment settled.
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use jiff::Timestamp;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{LedgerSigned, SettledHead};
+use kupari_types::{Membership, Receipt};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The ledger's proof that the payment of a receipt has settled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptSettlement {
+    /// The number of the first statement with the payment.
+    pub statement: u64,
+    /// The time of the block at `ledger_height`.
+    #[serde(serialize_with = "crate::time::serialize_timestamp")]
+    #[schema(value_type = String, format = DateTime)]
+    pub settled_at: Timestamp,
+    /// The ledger block in which the payment settled.
+    pub ledger_height: u64,
+    /// The payer's head in that settlement with the ledger's signature, in Base64. The other fields are derived from it.
+    pub proof: String,
+}
+
+impl ReceiptSettlement {
+    /// Describes `signed`, if the ledger signed it and it has settled the payments of `receipt`.
+    pub fn new(
+        membership: &Membership,
+        receipt: &Receipt,
+        signed: LedgerSigned<SettledHead>,
+    ) -> Option<Self> {
+        let proof = BASE64_STANDARD.encode(encode(&signed));
+        let head =
+            signed.verify(membership).filter(|it| it.has_settled(&receipt.certified.header))?;
+        let settled_at = Timestamp::from_millisecond(head.block.time_ms.try_into().ok()?).ok()?;
+        Some(Self {
+            statement: head.block.number,
+            settled_at,
+            ledger_height: head.block.height,
+            proof,
+        })
+    }
+
+    /// Returns whether `proof` is valid for `receipt`, and every other field matches it.
+    pub(super) fn verify(&self, membership: &Membership, receipt: &Receipt) -> bool {
+        let signed = BASE64_STANDARD.decode(&self.proof).ok().and_then(|bytes| decode(&bytes).ok());
+        signed.and_then(|signed| Self::new(membership, receipt, signed)).as_ref() == Some(self)
+    }
+}
