@@ -50,6 +50,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Replication between a member's nodes](decisions/replication.md)
 - [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
+- [Rows and receipts in a running network](decisions/rows-and-receipts.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)
 - [The send scheduler, pings and forwarding](decisions/send-scheduler.md)

@@ -141,10 +141,11 @@ impl<'a> ChainTip<'a> {
         mut sequence_count: u32,
         payments: &PaymentList,
     ) -> Option<(Header, ChainSummary)> {
-        let summary = self.derive_summary(payments)?;
+        let changes = self.totals().list_changes(payments)?;
+        let new_totals = || changes.iter().map(|&(_, total)| total);
         match &mut body {
             HeaderBody::Rows { row_count, rows_root, .. } => {
-                let leaves = payments.iter_leaves(payments.select_totals(&summary.totals));
+                let leaves = payments.iter_leaves(new_totals());
                 *rows_root = MerkleTree::compute_root(leaves.map(|leaf| leaf.compute_digest()));
                 (*row_count, sequence_count) =
                     (payments.iter().len() as u32, payments.count_payments());
@@ -155,14 +156,16 @@ impl<'a> ChainTip<'a> {
             }
             _ => {}
         }
+        let rows = payments.iter().zip(new_totals());
+        let new_pair_count = rows.filter(|(row, total)| row.amount == *total).count() as u32;
+        let summary = self.derive_summary(changes);
         let commitments = (!self.has_legacy_child).then(|| {
             let old_pair_count = (self.header.and_then(|parent| parent.commitments))
                 .map_or_else(|| self.totals().iter().len() as u32, |parent| parent.pair_count);
-            let new_rows = payments.iter().filter(|row| self.totals().get(row.payee) == 0);
             Commitments {
                 ancestor_count: summary.peaks.leaf_count,
                 ancestors_root: summary.peaks.compute_root(),
-                pair_count: old_pair_count + new_rows.count() as u32,
+                pair_count: old_pair_count + new_pair_count,
             }
         });
         let amount: u128 = payments.iter().map(|row| u128::from(row.amount)).sum();
@@ -190,12 +193,15 @@ impl<'a> ChainTip<'a> {
         }
     }
 
-    fn derive_summary(&self, payments: &PaymentList) -> Option<ChainSummary> {
-        let totals = self.totals().with_payments(payments)?;
+    fn derive_summary(&self, changes: Vec<(AccountId, u64)>) -> ChainSummary {
+        let totals = self.totals().with_changes(changes);
         if self.has_legacy_child {
-            return Some(ChainSummary { totals: totals.into(), peaks: self.summary.peaks.clone() });
+            return ChainSummary { totals: totals.into(), peaks: self.summary.peaks.clone() };
         }
-        let mut peaks = AncestorPeaks::clone(&self.summary.peaks);
+        let AncestorPeaks { leaf_count, ref digests } = *self.summary.peaks;
+        let mut peaks =
+            AncestorPeaks { leaf_count, digests: Vec::with_capacity(digests.len() + 1) };
+        peaks.digests.extend(digests);
         // A seal is never an ancestor. One in an old format has no peaks, so the range starts with the
         // header that it sealed.
         match self.header {
@@ -207,7 +213,7 @@ impl<'a> ChainTip<'a> {
             }
             _ => {}
         }
-        Some(ChainSummary { totals: totals.to_sparse().into(), peaks: peaks.into() })
+        ChainSummary { totals: totals.into_sparse().into(), peaks: peaks.into() }
     }
 
     /// Checks that `batch` is a valid next batch, apart from signature and funds, and returns the
@@ -321,7 +327,7 @@ impl<'a> ChainTip<'a> {
             // Scripted Byzantine members also build on batches that are invalid.
             let summary = tip.find_summary(batch).ok().or_else(|| {
                 let parent = Self { has_legacy_child: batch.header().is_legacy(), ..tip.clone() };
-                parent.derive_summary(batch.payments())
+                Some(parent.derive_summary(tip.totals().list_changes(batch.payments())?))
             });
             tip.with_last_batch(batch, summary.expect("check_extension added these totals"))
         })

@@ -85,24 +85,48 @@ pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 impl Digest {
     /// Hashes `domain` followed by the canonical encoding of `value`.
     pub fn compute<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Self {
-        let mut writer = HashWriter(Sha256::new_with_prefix([domain as u8]));
+        let mut writer = HashWriter { hasher: Sha256::new(), buffer: [0; BUFFER_BYTES], length: 1 };
+        writer.buffer[0] = domain as u8;
         value.serialize(&mut writer).expect("writing to a hash cannot fail");
-        Self(writer.0.finalize().into())
-    }
-
-    /// Like [`Digest::compute`], for a value whose encoding is `bytes`.
-    pub(crate) fn hash_encoded(domain: Domain, bytes: &[u8]) -> Self {
-        Self(Sha256::new_with_prefix([domain as u8]).chain_update(bytes).finalize().into())
+        writer.hasher.update(&writer.buffer[..writer.length]);
+        Self(writer.hasher.finalize().into())
     }
 }
 
-struct HashWriter(Sha256);
+/// Holds a header, or a node of any tree.
+const BUFFER_BYTES: usize = 256;
+
+/// Collects the fields of a value, because each call of the hasher costs about as much as a block.
+struct HashWriter {
+    hasher: Sha256,
+    buffer: [u8; BUFFER_BYTES],
+    length: usize,
+}
+
+impl HashWriter {
+    #[inline(never)]
+    fn write_through(&mut self, bytes: &[u8]) {
+        self.hasher.update(&self.buffer[..std::mem::take(&mut self.length)]);
+        self.hasher.update(bytes);
+    }
+}
 
 impl io::Write for HashWriter {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.update(bytes);
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self.buffer.get_mut(self.length..self.length + bytes.len()) {
+            Some(free) => {
+                free.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.write_through(bytes),
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -68,6 +68,7 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
 }
 
 /// Reads one LEB128 integer that fits in `T`.
+#[inline]
 pub fn decode_varint<T: TryFrom<u64>>(reader: &mut impl io::Read) -> io::Result<T> {
     let mut bytes = [0; 10];
     for byte in &mut bytes {
@@ -81,6 +82,7 @@ pub fn decode_varint<T: TryFrom<u64>>(reader: &mut impl io::Read) -> io::Result<
 }
 
 /// Writes `value` in LEB128.
+#[inline]
 pub fn encode_varint<T: Copy + Into<u64>>(
     value: &T,
     writer: &mut impl io::Write,

@@ -33,6 +33,14 @@ fn hash_pair(left: &Digest, right: &Digest) -> Digest {
     Digest::compute(Domain::MerkleNode, &(left, right))
 }
 
+/// Returns the parent of one or two `nodes`.
+fn hash_nodes(nodes: &[Digest]) -> Digest {
+    match nodes {
+        [left, right] => hash_pair(left, right),
+        _ => nodes[0],
+    }
+}
+
 /// Returns the parent of `node`, which is at `index` in its level.
 fn hash_parent(index: u16, node: &Digest, sibling: &Digest) -> Digest {
     if index.is_multiple_of(2) { hash_pair(node, sibling) } else { hash_pair(sibling, node) }
@@ -53,11 +61,7 @@ impl MerkleTree {
         let mut levels = Vec::new();
         let mut level = leaves;
         while level.len() > 1 {
-            let parents = level.chunks(2).map(|pair| match pair {
-                [left, right] => hash_pair(left, right),
-                _ => pair[0],
-            });
-            let parents = parents.collect();
+            let parents = level.chunks(2).map(hash_nodes).collect();
             levels.push(std::mem::replace(&mut level, parents));
         }
         let root = hash_root(leaf_count, &level.first().copied().unwrap_or_default());
@@ -70,7 +74,17 @@ impl MerkleTree {
         match (leaves.next(), leaves.next()) {
             (Some(only), None) => hash_root(1, &only),
             (first, second) => {
-                Self::new(first.into_iter().chain(second).chain(leaves).collect()).root
+                let mut level = Vec::from_iter(first.into_iter().chain(second).chain(leaves));
+                let leaf_count = u16::try_from(level.len()).expect("callers bound the leaf count");
+                while level.len() > 1 {
+                    let parent_count = level.len().div_ceil(2);
+                    for index in 0..parent_count {
+                        level[index] =
+                            hash_nodes(&level[2 * index..level.len().min(2 * index + 2)]);
+                    }
+                    level.truncate(parent_count);
+                }
+                hash_root(leaf_count, &level.first().copied().unwrap_or_default())
             }
         }
     }

@@ -54,19 +54,29 @@ impl Totals {
     }
 
     /// Returns the same totals as a header of format 3 commits to them.
-    pub fn to_sparse(&self) -> Self {
-        Self { trie: self.trie.clone(), dense_count: None }
+    pub(crate) fn into_sparse(self) -> Self {
+        Self { dense_count: None, ..self }
     }
 
     /// Returns the totals after `payments`, or `None` if one would exceed `u64::MAX`.
     pub fn with_payments(&self, payments: &PaymentList) -> Option<Self> {
+        Some(self.with_changes(self.list_changes(payments)?))
+    }
+
+    /// Returns each payee of `payments` with its total after them, or `None` if one would exceed `u64::MAX`.
+    pub(crate) fn list_changes(&self, payments: &PaymentList) -> Option<Vec<Pair>> {
         let mut changes = Vec::<Pair>::with_capacity(payments.iter().len());
-        for row in payments.iter().filter(|row| row.amount > 0) {
+        for row in payments.iter() {
             let earlier = changes.pop_if(|(payee, _)| *payee == row.payee);
             let total = earlier.map_or_else(|| self.get(row.payee), |(_, total)| total);
             changes.push((row.payee, total.checked_add(row.amount)?));
         }
-        Some(Self { trie: self.trie.with_pairs(changes), dense_count: self.dense_count })
+        Some(changes)
+    }
+
+    pub(crate) fn with_changes(&self, mut changes: Vec<Pair>) -> Self {
+        changes.retain(|&(_, total)| total > 0);
+        Self { trie: self.trie.with_pairs(changes), dense_count: self.dense_count }
     }
 
     /// Returns whether no total is smaller than in `earlier`.

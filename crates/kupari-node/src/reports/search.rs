@@ -277,7 +277,7 @@ impl Search {
                 let (late_entry, _) = scanner.read_entry(late_offset)?;
                 let is_repeat = |late: &Receipt| {
                     let sequences = late.get_sequences();
-                    late.certified.header == *header
+                    (late.payer(), late.certified.header.index) == (header.payer, header.index)
                         && sequences.start < end
                         && start < sequences.end
                 };

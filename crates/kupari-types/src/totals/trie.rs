@@ -1,12 +1,33 @@
 //! A payer's nonzero totals, as a persistent Merkle trie whose root depends only on its contents.
 
+use std::io;
 use std::sync::Arc;
+
+use borsh::BorshSerialize;
 
 use crate::{AccountId, Digest, Domain};
 
 const MAX_LEAF_PAIRS: usize = 64;
 
 pub(super) type Pair = (AccountId, u64);
+
+/// A pair as it is hashed. That is the most frequent hash in the system, so it reads one contiguous slice.
+type EncodedPair = [u8; 12];
+
+fn encode_pair((payee, total): Pair) -> EncodedPair {
+    let mut encoded = [0; 12];
+    encoded[..4].copy_from_slice(&payee.0.to_le_bytes());
+    encoded[4..].copy_from_slice(&total.to_le_bytes());
+    encoded
+}
+
+fn decode_pair(&[a, b, c, d, total @ ..]: &EncodedPair) -> Pair {
+    (AccountId(u32::from_le_bytes([a, b, c, d])), u64::from_le_bytes(total))
+}
+
+fn find_payee(pairs: &[EncodedPair], payee: AccountId) -> Option<usize> {
+    pairs.binary_search_by_key(&payee, |pair| decode_pair(pair).0).ok()
+}
 
 /// A map from payee to nonzero total. A clone shares all nodes with the original.
 #[derive(Clone, Debug, Default)]
@@ -19,7 +40,7 @@ pub(super) struct TotalsTrie {
 enum Node {
     #[default]
     Empty,
-    Leaf(Arc<[Pair]>),
+    Leaf(Arc<[EncodedPair]>),
     Branch(Arc<[TotalsTrie; 4]>),
 }
 
@@ -41,14 +62,14 @@ impl TotalsTrie {
             (trie, depth) = (&children[get_child_index(payee, depth)], depth + 1);
         }
         let Node::Leaf(pairs) = &trie.node else { return 0 };
-        pairs.binary_search_by_key(&payee, |pair| pair.0).map_or(0, |index| pairs[index].1)
+        find_payee(pairs, payee).map_or(0, |index| decode_pair(&pairs[index]).1)
     }
 
     /// Calls `visit` with every payee and its total, in no particular order.
     pub fn visit_pairs(&self, visit: &mut impl FnMut(Pair)) {
         match &self.node {
             Node::Empty => {}
-            Node::Leaf(pairs) => pairs.iter().copied().for_each(visit),
+            Node::Leaf(pairs) => pairs.iter().map(decode_pair).for_each(visit),
             Node::Branch(children) => children.iter().for_each(|child| child.visit_pairs(visit)),
         }
     }
@@ -62,27 +83,30 @@ impl TotalsTrie {
     }
 
     fn update_subtree(&self, changes: &[Pair], depth: u32) -> Self {
-        let old_pairs: &[Pair] = match &self.node {
+        let mut pairs: Arc<[EncodedPair]> = match &self.node {
             _ if changes.is_empty() => return self.clone(),
             Node::Branch(children) => return Self::create_branch(children, changes, depth),
-            Node::Leaf(pairs) => pairs,
-            Node::Empty => &[],
+            Node::Leaf(pairs) => Arc::from(&pairs[..]),
+            Node::Empty => Arc::from([]),
         };
-        let mut pairs = old_pairs.to_vec();
+        let (old_pairs, mut all_pairs) = (Arc::make_mut(&mut pairs), Vec::new());
         for &change in changes {
-            match old_pairs.binary_search_by_key(&change.0, |pair| pair.0) {
-                Ok(index) => pairs[index] = change,
-                Err(_) => pairs.push(change),
+            match find_payee(old_pairs, change.0) {
+                Some(index) => old_pairs[index] = encode_pair(change),
+                None => all_pairs.push(change),
             }
         }
-        if pairs.len() > MAX_LEAF_PAIRS {
-            pairs.sort_unstable_by_key(|&(payee, _)| get_path(payee));
-            return Self::create_branch(&Default::default(), &pairs, depth);
+        if !all_pairs.is_empty() {
+            all_pairs.extend(pairs.iter().map(decode_pair));
+            if all_pairs.len() > MAX_LEAF_PAIRS {
+                all_pairs.sort_unstable_by_key(|&(payee, _)| get_path(payee));
+                return Self::create_branch(&Default::default(), &all_pairs, depth);
+            }
+            all_pairs.sort_unstable();
+            pairs = all_pairs.into_iter().map(encode_pair).collect();
         }
-        if pairs.len() > old_pairs.len() {
-            pairs.sort_unstable();
-        }
-        Self { root: hash_leaf(&pairs), node: Node::Leaf(pairs.into()) }
+        let value = (pairs.len() as u32, UnprefixedBytes(pairs.as_flattened()));
+        Self { root: Digest::compute(Domain::TotalsLeaf, &value), node: Node::Leaf(pairs) }
     }
 
     fn create_branch(old_children: &[Self; 4], mut changes: &[Pair], depth: u32) -> Self {
@@ -103,14 +127,10 @@ fn get_path(payee: AccountId) -> u32 {
     (reversed & 0x5555_5555) << 1 | (reversed >> 1) & 0x5555_5555
 }
 
-/// This is the most frequent hash in the system, so it reads one contiguous slice.
-fn hash_leaf(pairs: &[Pair]) -> Digest {
-    const PAIR_BYTES: usize = 12;
-    let mut bytes = [0; 4 + MAX_LEAF_PAIRS * PAIR_BYTES];
-    bytes[..4].copy_from_slice(&(pairs.len() as u32).to_le_bytes());
-    for (encoded, (payee, total)) in bytes[4..].chunks_exact_mut(PAIR_BYTES).zip(pairs) {
-        encoded[..4].copy_from_slice(&payee.0.to_le_bytes());
-        encoded[4..].copy_from_slice(&total.to_le_bytes());
+struct UnprefixedBytes<'a>(&'a [u8]);
+
+impl BorshSerialize for UnprefixedBytes<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
     }
-    Digest::hash_encoded(Domain::TotalsLeaf, &bytes[..4 + pairs.len() * PAIR_BYTES])
 }

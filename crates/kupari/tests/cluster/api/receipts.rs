@@ -78,8 +78,10 @@ async fn settled_receipt_proves_offline_when_its_payment_settled() {
         assert_eq!(serde_json::from_str::<ReceiptDocument>(&exported).unwrap(), *receipt);
         let request = create_request(&cluster, FIRST_NODE, &format!("GET /v1/statements/{number}"));
         let statement: serde_json::Value = request.send().await.unwrap().json().await.unwrap();
-        let expected =
-            format!("settled: {} in statement {number}", statement["settled_at"].as_str().unwrap());
+        let expected = format!(
+            "settled: {} in statement {number}",
+            statement["summary"]["settled_at"].as_str().unwrap()
+        );
         assert!(expect_success(verify_receipt(receipt).await).contains(&expected), "{expected}");
     }
     let mut backdated = receipts[1].settlement.clone().unwrap();
