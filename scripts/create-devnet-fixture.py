@@ -185,6 +185,21 @@ def populate_devnet(devnet: Devnet) -> Json:
     return {"members": members, "accounts": devnet.fetch_accounts()}
 
 
+def lock_batches(devnet: Devnet) -> Json:
+    """Leaves two members with a signed batch that both have locked. Its payees are not in increasing order."""
+    for payer in (0, 1):
+        devnet.submit_payment(payer, "saved", "first", "member-2", 1)
+    devnet.run_command("devnet kill --node 2 --node 3")
+    rows = [{"id": f"locked-{index}", "payee": f"member-{3 - index % 2}", "amount_minor": "90"} for index in range(4)]
+    payments = []
+    for payer in (0, 1):
+        devnet.call_api(payer, "/v1/payments/bulk?wait=2s", rows)
+        payments.append([devnet.call_api(payer, f"/v1/payments/{row['id']}") for row in rows])
+    if any(payment["status"] != "pending" for batch in payments for payment in batch):
+        raise RuntimeError("the payments are not in one batch; run the script again")
+    return {"payments": payments}
+
+
 def split_locks(devnet: Devnet) -> Json:
     """Leaves member-1 unable to pay: member-2 has locked a payment that member-1 forgot, member-0
     has locked a skip, and member-3 has learned of both in a recovery, and endorses neither."""
@@ -273,6 +288,7 @@ def interrupt_restore(devnet: Devnet) -> Json:
 # The function that brings the devnet to its final state, and further options of `devnet up`.
 SCENARIOS: dict[str, tuple[Callable[[Devnet], Json], str]] = {
     "devnet": (populate_devnet, ""),
+    "locked-batches": (lock_batches, "--replicas 1"),
     "split-locks": (split_locks, "--replicas 1"),
     "frozen-funds": (freeze_funds, "--replicas 1 --closing-window 40s --challenge-window 2s"),
     "discarded-fork": (discard_fork, "--replicas 1 --closing-window 40s"),

@@ -1,8 +1,8 @@
-//! Upgrades devnets in which release 0.1.0 has left a member with split locks.
+//! Upgrades devnets in which an earlier release has left locks.
 
 use std::time::Duration;
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, CertificateVerifier};
 
 use super::released_devnet::extract_devnet;
 use crate::harness::{Cluster, TIMEOUT, wait_until};
@@ -52,4 +52,36 @@ async fn released_reserve_of_a_closed_account_reaches_its_payee() {
     let account = &cluster.ledger().get_accounts().await.unwrap().data[payer_index];
     assert_eq!((account.reserved_minor, account.settled_minor), (0, 0));
     assert_eq!(account.withdrawn_minor, DEPOSIT - FORGOTTEN_AMOUNT);
+}
+
+#[tokio::test]
+async fn locked_batches_of_format_2_are_finished_without_a_seal() {
+    let (cluster, expected) = extract_devnet("version-7", "locked-batches").await;
+    cluster.restart_ledger().await.unwrap();
+    cluster.restart(&cluster.list_nodes()).await.unwrap();
+    let mut verifier = CertificateVerifier::new(cluster.membership().clone(), 8);
+    for (payer, payments) in (0..).zip(expected["payments"].as_array().unwrap()) {
+        let later = cluster.pay("later", payer, 2, 1).await;
+        let rows = payments.as_array().unwrap().iter().map(|payment| {
+            let [id, payee] = ["id", "payee"].map(|field| payment[field].as_str().unwrap());
+            (id, payee, payment["sequence"].as_u64().unwrap())
+        });
+        for (id, payee, sequence) in rows.chain([("later", "member-2", later.sequence.unwrap())]) {
+            let payee = cluster.membership().registry.find_account(payee).unwrap();
+            for client in [payer, payee.0 as u16].map(|member| cluster.create_client(member)) {
+                let document = wait_until("the member has the receipt", async || {
+                    client
+                        .call(|node| node.get_receipt(cluster.get_name(payer), sequence))
+                        .await
+                        .ok()
+                })
+                .await;
+                let receipt = document.decode_proof(cluster.membership()).unwrap();
+                receipt.verify(&mut verifier).unwrap();
+                let header = &receipt.certified.header;
+                assert_eq!((document.id.as_deref(), receipt.payee), (Some(id), payee));
+                assert_eq!((header.is_legacy(), header.generation()), (id != "later", 0));
+            }
+        }
+    }
 }
