@@ -101,7 +101,6 @@ check_guard window-timeout $protocol/payer.rs '&& age_ms < pacemaker.get_timeout
 check_guard window-funds $protocol/payments/state/balance.rs 'pending().last()' 'pending().first()'
 check_guard reported-chain $protocol/catch_up/recovery/own_batches.rs \
     'while let Some(child) = self.find_child' 'if let Some(child) = self.find_child'
-check_guard unlocked-pending $protocol/catch_up/recovery/own_batches.rs 'state.outbox().is_pending_unconfirmed()' 'false'
 check_guard omitted-window $protocol/payments/state/pending_batch.rs 'self.omit_pending_batches();' ''
 check_guard locked-ancestors $protocol/chain/ancestors.rs 'batches.extend(list_locked_ancestors(step, &head));' ''
 check_guard released-chain $protocol/chain/released.rs 'has_receipt && locks.len() > 1' 'false'

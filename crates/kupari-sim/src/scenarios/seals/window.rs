@@ -221,6 +221,10 @@ fn seal_executes_the_reported_part_of_a_window_and_the_rest_is_paid_afterwards()
     simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
     simulation.wait_for_seal(PAYER)?;
     simulation.set_paused(host, false);
+    // The next skip reaches nobody yet. The client's checks require that no omitted payment is queued again.
+    simulation.run_for(3_000)?;
+    simulation.submit_payments(PAYER.index(), &[3, 4, 5]);
+    simulation.run_for(3_000)?;
     simulation.network.filter = None;
     let sequences = simulation.wait_for_sequences()?;
     assert_eq!(sequences[..3], [1, 2, 3]);
@@ -230,16 +234,19 @@ fn seal_executes_the_reported_part_of_a_window_and_the_rest_is_paid_afterwards()
 }
 
 /// Only [`PAYEE`] has the ids of a forgotten window, and it is offline while that is certified. Before the payer
-/// returns, `decide_window` gets the bundle of the last header.
+/// returns, `decide_window` gets the bundle of the last header. The payee has locked `payee_lock_count` of 8 batches.
 fn recover_ids_from_an_offline_payee(
+    payee_lock_count: usize,
     decide_window: fn(&mut Simulation, &Bundle) -> Outcome,
 ) -> Outcome {
     let mut config = create_window_config(10);
     config.tuning.recent_bytes = 0;
     let mut simulation = start_network(config)?;
-    let payees = [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3)];
+    let payees =
+        [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3), AccountId(3), AccountId(3)];
     let batches = simulation.fill_window(&payees, payees.len())?;
-    let last_bundle = simulation.lock_batches(&batches, &list_members(2..8))?;
+    simulation.lock_batches(&batches[..payee_lock_count], &[PAYEE])?;
+    let last_bundle = simulation.lock_batches(&batches, &list_members(3..9))?;
     simulation.crash_member(PAYEE);
     simulation.crash_member(PAYER);
     decide_window(&mut simulation, &last_bundle)?;
@@ -251,18 +258,18 @@ fn recover_ids_from_an_offline_payee(
     })?;
     simulation.run_for(10_000)?;
     simulation.start_member(PAYEE)?;
-    assert_eq!(simulation.wait_for_sequences()?, [1, 2, 3, 4, 5, 6]);
+    assert_eq!(simulation.wait_for_sequences()?, Vec::from_iter(1..=8));
     simulation.finish_with_details()
 }
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_forgotten_window() -> Outcome {
-    recover_ids_from_an_offline_payee(|_, _| Ok(()))
+    recover_ids_from_an_offline_payee(5, |_, _| Ok(()))
 }
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
-    recover_ids_from_an_offline_payee(|simulation, _| {
+    recover_ids_from_an_offline_payee(5, |simulation, _| {
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
         simulation.wait_for_seal(PAYER)
     })
@@ -271,7 +278,7 @@ fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
 /// The payer then merges only the last header.
 #[test]
 fn offline_payee_keeps_the_ids_of_a_window_that_was_certified_without_its_payer() -> Outcome {
-    recover_ids_from_an_offline_payee(|simulation, last_bundle| {
+    recover_ids_from_an_offline_payee(8, |simulation, last_bundle| {
         simulation.reveal_certificate(last_bundle, &list_members(3..8))
     })
 }
