@@ -15,6 +15,7 @@ export class ApiError extends Error {
   constructor(problem) {
     super(problem.detail);
     this.code = problem.code;
+    this.field = problem.field;
     this.status = problem.status;
     this.isRetryable = problem.retryable;
   }
@@ -25,6 +26,8 @@ const ERROR_TEXTS = {
   unauthenticated:
     "This token is not valid. Check that you copied all of it, or ask your administrator for a new one.",
   insufficient_scope: "Your token does not allow this. Ask your administrator for one that does.",
+  limit_exceeded: "Your token's limits do not allow this amount or payee. Ask your administrator.",
+  refund_exceeded: "Together with earlier refunds, this exceeds the payment that it returns.",
   self_approval: "You submitted this payment, so somebody else must approve it.",
   overloaded: "The server is busy. Try again in a moment.",
   rate_limited: "The server is busy. Try again in a moment.",

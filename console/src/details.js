@@ -116,6 +116,10 @@ function listSubmittedFields(payment) {
     ["Invoice", isolateText(payment.invoice)],
     ["Shipment", isolateText(payment.shipment)],
     ["Leg", isolateText(payment.leg)],
+    [
+      "Refund of",
+      payment.refund_of && `Payment ${payment.refund_of.sequence} of ${payment.refund_of.payer}`,
+    ],
     ["Priority", payment.priority === "normal" ? null : payment.priority],
     ["Not before", payment.process_after && formatTime(payment.process_after)],
     ["Payment id", isolateText(payment.id)],

@@ -65,6 +65,9 @@ export function readPayment(currency) {
     on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
     priority: getElement("pay-priority", HTMLSelectElement).value,
     process_after: localTime ? new Date(localTime).toISOString() : null,
+    ...(readInput("refund-of") && {
+      refund_of: { payer: payee, sequence: Number(readInput("refund-of")) },
+    }),
     ...(getElement("pay-hold", HTMLSelectElement).value && { hold: true }),
   };
   const id = payment.id || derivePaymentId(payment) || createRandomId();
@@ -86,6 +89,7 @@ export function fillForm({ payment, typedId }) {
     invoice,
     shipment,
     leg,
+    "refund-of": String(payment.refund_of?.sequence ?? ""),
     "process-after": process_after ? formatTime(process_after).replace(" ", "T") : "",
   };
   for (const [name, value] of Object.entries(values)) {

@@ -34,6 +34,8 @@ const DISMISSED_TEXT = "Not paid, because its id was cancelled or dismissed.";
 const DISMISSAL_FIELDS = {
   memo: DISMISSAL_MEMO,
   process_after: null,
+  refund_of: undefined,
+  hold: undefined,
   expires_at: "2000-01-01T00:00:00Z",
 };
 
@@ -52,6 +54,17 @@ function hasErrorCode(error, code) {
  */
 function isRejection(error) {
   return error instanceof ApiError && error.status < 500 && !error.isRetryable;
+}
+
+/**
+ * Returns whether the member has found the payment's id unused, and has refused its amount or payee.
+ * @param {ApiError} error
+ */
+function isRefusalOfUnusedId({ code, field }) {
+  return (
+    ["limit_exceeded", "refund_exceeded"].includes(code) ||
+    (code === "invalid_field" && field === "refund_of")
+  );
 }
 
 /** @param {StoredPayment} stored */
@@ -269,6 +282,8 @@ export class PaymentForm {
         await this.#resolvePayment(stored, () => Promise.reject(error));
       } else if (hasErrorCode(error, "check_outdated")) {
         await onOutdated();
+      } else if (!isRetry && error instanceof ApiError && isRefusalOfUnusedId(error)) {
+        this.#restoreForm(stored, `Not paid. ${describeError(error)}`);
       } else {
         this.#showUnknownOutcome(stored, describeError(error));
       }

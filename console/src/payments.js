@@ -6,6 +6,7 @@ import { formatAmount, formatPaymentAmount } from "./amount.js";
 import { describeError } from "./api.js";
 import { canBePaid, createPaymentDetails, createStatusBadge, isPaid } from "./details.js";
 import {
+  closeDialog,
   createButton,
   createElement,
   createIsolatedText,
@@ -14,6 +15,7 @@ import {
   showErrorToast,
 } from "./dom.js";
 import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
+import { fillForm } from "./pay-form.js";
 import { getPaymentPath, waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
 import { formatTime } from "./time.js";
@@ -150,6 +152,21 @@ async function findReplacement(client, { id, payee, amount_minor, invoice, refer
 }
 
 /**
+ * Opens the payment form with a refund of the whole `original`, which the user can lower.
+ * @param {ListedPayment} original
+ */
+function startRefund({ payer, sequence, amount_minor, currency }) {
+  const payment = {
+    ...{ id: "", reference: "", memo: "", invoice: "", shipment: "", leg: "" },
+    ...{ payee: payer, amount_minor, currency, refund_of: { payer, sequence: Number(sequence) } },
+    ...{ on_insufficient_funds: "refuse", priority: "normal", process_after: null },
+  };
+  fillForm({ payment, typedId: "" });
+  closeDialog();
+  location.hash = "pay";
+}
+
+/**
  * Shows `payment` without buttons until `request` ends. Calls `onResult` only if that dialog is
  * still open, so that a late response never replaces another one.
  * @template T
@@ -204,6 +221,14 @@ async function showPaymentDialog(client, payment, errorText = "") {
     buttons.push(createButton("Cancel payment", "", () => changePayment("cancel")));
   }
   const amount = formatPaymentAmount(payment);
+  if (
+    client.canPay &&
+    "direction" in payment &&
+    payment.direction === "incoming" &&
+    sequence !== null
+  ) {
+    buttons.unshift(createButton("Refund", "", () => startRefund(payment)));
+  }
   if (
     client.canApprove &&
     payment.waiting_on === "approval" &&

@@ -10,6 +10,12 @@ export interface Problem {
   code: string;
   detail: string;
   retryable: boolean;
+  field?: string;
+}
+
+export interface PaymentKey {
+  payer: string;
+  sequence: number;
 }
 
 export interface NewPayment {
@@ -25,6 +31,7 @@ export interface NewPayment {
   on_insufficient_funds: string;
   priority: string;
   process_after: string | null;
+  refund_of?: PaymentKey;
   hold?: boolean;
 }
 
@@ -57,6 +64,7 @@ interface PaymentFields {
   expires_at?: string;
   statement?: number;
   hold?: boolean;
+  refund_of?: PaymentKey;
   atomic_count?: number;
   created_by?: string;
   approved_by?: string;

@@ -38,9 +38,12 @@ function hasOverflow(page, selector) {
 }
 
 testSpending("a clerk's payment is paid once somebody else approves it", 600n, async (page) => {
-  const rules = "--name clerk --permissions read,pay,approve --approval-above 5";
+  const rules = "--name clerk --permissions read,pay,approve --approval-above 5 --max-payment 9";
   const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();
   const { page: clerkPage } = await openConsole(browser, { ...devnet.getNode(), token });
+  await enterPayment(clerkPage, { amount: "10", invoice: "APPROVE-1" });
+  await findPayButton(clerkPage).click();
+  await clerkPage.getByText("Not paid. Your token's limits do not allow").waitFor();
   await enterPayment(clerkPage, { amount: "6", invoice: "APPROVE-1" });
   await findPayButton(clerkPage).click();
   await clerkPage.getByText("only if somebody else approves it").waitFor();
@@ -70,6 +73,20 @@ testSpending("a hold is reserved until it is released", 700n, async (page) => {
   const dialog = await openWaitingPayment(page, "release");
   await dialog.getByRole("button", { name: "Release 7.00" }).click();
   await dialog.getByText("Paid and final").waitFor();
+});
+
+testSpending("a received payment is refunded in part from its details", -500n, async (page) => {
+  await devnet.runCommand("pay --member 2 --payee member-0 --amount 8 --invoice REFUND-1");
+  await page.locator("#live-payments tr", { hasText: "REFUND-1" }).getByRole("button").click();
+  await page.getByRole("dialog").getByRole("button", { name: "Refund" }).click();
+  await page.getByLabel("Amount").fill("3");
+  await page.keyboard.press("Enter");
+  await findPayButton(page).click();
+  await page.locator("#pay-outcome").getByText("Paid and final").waitFor();
+  await page
+    .locator("#pay-outcome")
+    .getByText(/^Payment \d+ of member-2$/)
+    .waitFor();
 });
 
 testSignedIn("large figures fit the statements, whose entries have dates and ids", async (page) => {

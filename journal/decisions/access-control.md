@@ -41,3 +41,21 @@ and the acceptance then rejected some of them. The simulator found that in 7 of 
 
 A hold could reserve its funds on arrival, but it would then overtake older payments that are funded and not batched yet. It does so only if the whole queue stays funded.
 Otherwise the batch builder reserves them when the payment's turn comes.
+
+## Refunds
+
+A table of refunded sums in the state would grow for ever, and a rollback would lose it. Instead each saved refund has a key in the history's index, so
+the refunds that a payee returns after a loss of all disks count again. The link is one more field of the remittance, and enters a leaf's hash only if it is set.
+
+## Cost
+
+Release builds of the commit that added tokens, approvals, holds and atomic requests, and of its parent, ran on a shared 32-core machine with a load average above 100.
+Refunds came later, and were not measured.
+
+| Measurement | Before | After |
+|---|---|---|
+| CPU time per payment of the payer's only node, in µs, in six rounds of 200,000. Both networks ran at once, and got the same requests of 2,500 rows in turn. | 7.35, 8.55, 9.90, 11.05, 10.95, 12.70 | 7.85, 8.85, 10.25, 11.50, 11.20, 13.15 |
+| CPU time of all ten nodes of four members, in s, for `kupari bench --rate 30000 --duration 8s`, alternately | 6.97, 8.80, 9.63, 7.85 | 7.71, 7.58, 9.67, 7.53 |
+
+The payer's node spends 0.25 to 0.5 µs more per payment, which is 3.8% over all rounds and 6.8% in the worst. Only the payer's own nodes do any of this work, and in
+the whole network the difference is below the noise. Finality was not compared, because the machine was overloaded. Instructions could not be counted: the machine has no counters, and the node crashes under Valgrind.

@@ -34,7 +34,7 @@ pub use payment::{
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub use problem::{ErrorCode, Problem, REQUEST_ID_HEADER};
 pub use receipt::{ReceiptDocument, ReceiptDocumentError, ReceiptSettlement};
-pub use remittance::RemittanceDetails;
+pub use remittance::{PaymentKey, RemittanceDetails};
 pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch};
 pub use statement::{
     DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, PeriodQuery,

@@ -7,6 +7,7 @@
 pub(crate) mod actions;
 pub(crate) mod admission;
 pub(crate) mod record;
+mod refunds;
 pub(crate) mod request;
 pub(crate) mod state;
 pub(crate) mod tokens;

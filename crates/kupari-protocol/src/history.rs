@@ -12,6 +12,7 @@ mod memory;
 pub(crate) mod query;
 mod read_hint;
 mod record;
+pub(crate) mod refunds;
 mod sent;
 mod sink;
 pub(crate) mod totals;

@@ -392,8 +392,8 @@ impl Simulation {
         }
         let is_intact = self.checker.is_intact(member);
         match (call.kind.clone(), result) {
-            (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => Ok(()),
             (kind, result) if self.check_control_answer(group, &kind, &result)? => Ok(()),
+            (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => Ok(()),
             (CallKind::Payments(known), result) => {
                 self.check_payment_answer(group, &known, &call, result)
             }

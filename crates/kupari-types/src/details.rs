@@ -134,7 +134,12 @@ impl DetailsProof {
             // Unlike the encoding of `Remittance`, this has one representation of empty texts.
             let salt = self.secret.derive_salt(index as u32);
             let value = (salt, amount, &remittance.id, remittance.list_texts());
-            SumNode { digest: Digest::compute(Domain::DetailLeaf, &value), sum: *amount }
+            // `value` has a prefix-free encoding, so a refund's leaf equals no other.
+            let digest = match remittance.get_refunded_sequence() {
+                None => Digest::compute(Domain::DetailLeaf, &value),
+                Some(sequence) => Digest::compute(Domain::DetailLeaf, &(value, sequence)),
+            };
+            SumNode { digest, sum: *amount }
         });
         let mut levels = vec![Vec::from_iter(leaves)];
         while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {

@@ -21,14 +21,63 @@ pub const REMITTANCE_TEXTS: [(&str, usize); 5] =
 pub const MAX_BATCH_REMITTANCE_BYTES: usize = 5 << 20;
 
 /// What a payment is for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Remittance {
     /// The idempotency key chosen by the payer's client.
     pub id: String,
     /// Free text for the payee.
     pub reference: String,
-    /// The other [`REMITTANCE_TEXTS`], unless all are empty.
-    details: Option<Box<[String; 4]>>,
+    /// What most payments lack.
+    details: Option<Box<OptionalFields>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct OptionalFields {
+    /// The other [`REMITTANCE_TEXTS`].
+    texts: [String; 4],
+    refunded_sequence: Option<u64>,
+}
+
+/// The byte after the reference. The first two values are those of the `Option` of data version 7.
+const WITHOUT_DETAILS: u8 = 0;
+const WITH_TEXTS: u8 = 1;
+const WITH_TEXTS_AND_REFUND: u8 = 2;
+
+impl BorshSerialize for Remittance {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.id, &self.reference).serialize(writer)?;
+        match self.details.as_deref() {
+            None => WITHOUT_DETAILS.serialize(writer),
+            Some(OptionalFields { texts, refunded_sequence: None }) => {
+                (WITH_TEXTS, texts).serialize(writer)
+            }
+            Some(OptionalFields { texts, refunded_sequence: Some(sequence) }) => {
+                (WITH_TEXTS_AND_REFUND, texts, sequence).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Remittance {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, reference, tag) = <(String, String, u8)>::deserialize_reader(reader)?;
+        let details = match tag {
+            WITHOUT_DETAILS => None,
+            WITH_TEXTS | WITH_TEXTS_AND_REFUND => {
+                let texts = <_>::deserialize_reader(reader)?;
+                let sequence =
+                    (tag == WITH_TEXTS_AND_REFUND).then(|| u64::deserialize_reader(reader));
+                Some(Box::new(OptionalFields { texts, refunded_sequence: sequence.transpose()? }))
+            }
+            _ => {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    format!("unknown remittance tag {tag}"),
+                ));
+            }
+        };
+        Ok(Self { id, reference, details })
+    }
 }
 
 /// The ids and texts of one batch's payments to one payee, with their path to the header.
@@ -56,20 +105,37 @@ impl Remittance {
     pub fn from_texts(id: String, texts: [String; 5]) -> Self {
         let [reference, details @ ..] = texts;
         let has_details = details.iter().any(|text| !text.is_empty());
-        Self { id, reference, details: has_details.then(|| Box::new(details)) }
+        Self {
+            id,
+            reference,
+            details: has_details
+                .then(|| Box::new(OptionalFields { texts: details, refunded_sequence: None })),
+        }
+    }
+
+    /// Marks the payment as a refund of the one with `sequence` in its payee's chain.
+    pub fn set_refunded_sequence(&mut self, sequence: u64) {
+        self.details.get_or_insert_default().refunded_sequence = Some(sequence);
+    }
+
+    /// Returns the sequence number of the payee's payment that this one refunds, according to its payer.
+    pub fn get_refunded_sequence(&self) -> Option<u64> {
+        self.details.as_ref()?.refunded_sequence
     }
 
     /// Returns the texts in the order of [`REMITTANCE_TEXTS`]. An absent one is empty.
     pub fn list_texts(&self) -> [&str; 5] {
-        match self.details.as_deref() {
+        match self.details.as_ref().map(|details| &details.texts) {
             Some([memo, invoice, shipment, leg]) => [&self.reference, memo, invoice, shipment, leg],
             None => [&self.reference, "", "", "", ""],
         }
     }
 
-    /// Returns the total length of the id and the texts.
+    /// Returns the total length of the id, the texts and a refunded sequence number.
     pub fn count_bytes(&self) -> usize {
-        self.id.len() + self.list_texts().map(str::len).iter().sum::<usize>()
+        self.get_refunded_sequence().map_or(0, |_| size_of::<u64>())
+            + self.id.len()
+            + self.list_texts().map(str::len).iter().sum::<usize>()
     }
 
     /// Returns the element of [`REMITTANCE_TEXTS`] of the first text that exceeds its limit.

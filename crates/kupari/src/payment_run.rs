@@ -35,7 +35,7 @@ const INPUT_EXTENSIONS: [&str; 4] = ["csv", "tsv", "txt", "xml"];
 pub struct RunArgs {
     /// A CSV file with the columns id, payee, amount and optional others, or a pain.001 file.
     #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["payee", "amount", "id", "reference", "memo", "invoice", "shipment", "leg"])]
+    #[arg(conflicts_with_all = ["payee", "amount", "id", "reference", "memo", "invoice", "shipment", "leg", "refund_of"])]
     file: Option<PathBuf>,
     /// The file's encoding, such as windows-1252. The default is the one that it declares, or UTF-8.
     #[arg(long, value_name = "NAME", value_parser = parse_encoding)]

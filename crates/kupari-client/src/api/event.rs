@@ -195,6 +195,9 @@ pub struct ReceivedPayment {
     /// The payer's other texts.
     #[serde(flatten)]
     pub details: RemittanceDetails,
+    /// The payment of this member that the payer says it refunds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund_of: Option<Box<super::PaymentKey>>,
 }
 
 /// Saved payments between two members whose details could not be obtained.

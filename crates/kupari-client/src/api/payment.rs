@@ -90,6 +90,9 @@ pub struct NewPayment {
     /// Reserves the funds, and keeps the payment queued until it is released, cancelled or expires.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hold: bool,
+    /// The received payment that this one returns, wholly or in part. Its payer must be `payee`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund_of: Option<Box<super::PaymentKey>>,
 }
 
 /// Rejects an empty `id`, so that an empty field means an absent one.
@@ -158,6 +161,9 @@ pub struct Payment {
     /// The other texts for the payee.
     #[serde(flatten)]
     pub details: RemittanceDetails,
+    /// The payment that this one refunds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund_of: Option<Box<super::PaymentKey>>,
     /// The progress of the payment.
     pub status: PaymentStatus,
     /// The position in the payer's chain. Null until the payment is `pending`.

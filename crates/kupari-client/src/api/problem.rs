@@ -60,6 +60,7 @@ pub enum ErrorCode {
     NameConflict,
     NotCancellable,
     DepositRejected,
+    RefundExceeded,
     CheckOutdated,
     UnknownCursor,
     RequestTooLarge,
@@ -94,6 +95,7 @@ impl ErrorCode {
             Self::IdConflict
             | Self::NameConflict
             | Self::DepositRejected
+            | Self::RefundExceeded
             | Self::NotCancellable
             | Self::CheckOutdated => StatusCode::CONFLICT,
             Self::UnknownCursor => StatusCode::GONE,

@@ -21,6 +21,28 @@ pub struct RemittanceDetails {
     pub leg: String,
 }
 
+/// Identifies a saved payment across the network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentKey {
+    /// Its payer's name.
+    pub payer: String,
+    /// Its position in that payer's chain.
+    #[schema(format = "uint64")]
+    pub sequence: u64,
+}
+
+impl PaymentKey {
+    /// Returns the payment that one with `remittance` refunds, if any. `payee` gives its payee's name.
+    pub fn find_refunded(
+        remittance: Option<&Remittance>,
+        payee: impl FnOnce() -> String,
+    ) -> Option<Box<Self>> {
+        let sequence = remittance?.get_refunded_sequence()?;
+        Some(Box::new(Self { payer: payee(), sequence }))
+    }
+}
+
 impl RemittanceDetails {
     /// Copies the texts of `remittance`, which is `None` if the payer withheld it.
     pub fn new(remittance: Option<&Remittance>) -> Self {

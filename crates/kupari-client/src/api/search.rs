@@ -145,6 +145,9 @@ pub struct ListedPayment {
     /// The payer's other texts.
     #[serde(flatten)]
     pub details: RemittanceDetails,
+    /// The payment that this one refunds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund_of: Option<Box<super::PaymentKey>>,
     /// The progress of the payment. An incoming one is `saved` or `settled`.
     pub status: PaymentStatus,
     /// The position in the payer's chain. Null unless the payment is `pending`, `saved` or `settled`.

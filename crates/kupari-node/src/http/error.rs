@@ -99,6 +99,10 @@ impl From<PaymentError> for ApiError {
             PaymentError::PaymentLimit { .. } | PaymentError::DailyLimit { .. } => {
                 (ErrorCode::LimitExceeded, "amount_minor")
             }
+            PaymentError::UnknownOriginal => (ErrorCode::InvalidField, "refund_of"),
+            PaymentError::RefundLimit { .. } => (ErrorCode::RefundExceeded, "amount_minor"),
+            PaymentError::TooManyRefunds { .. } => (ErrorCode::RequestTooLarge, "refund_of"),
+            PaymentError::UnverifiableRefund => (ErrorCode::NotReady, "refund_of"),
             PaymentError::GroupTooLarge => (ErrorCode::RequestTooLarge, "id"),
             PaymentError::IdConflict { id, field } => {
                 let Self(problem) = Self::new(ErrorCode::IdConflict, field, &error);

@@ -209,6 +209,14 @@ pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentR
         amount: payment.amount_minor,
         options: options.into(),
     };
+    if let Some(original) = payment.refund_of {
+        if original.payer != payment.payee {
+            let detail =
+                format!("refund_of.payer is {:?}, but a refund goes to that payer", original.payer);
+            return Err(ApiError::new(ErrorCode::InvalidField, "refund_of", detail));
+        }
+        request.remittance.set_refunded_sequence(original.sequence);
+    }
     if payment.hold {
         request.options.controls_mut().is_hold = true;
     }

@@ -2,7 +2,8 @@
 
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    Direction, ErrorCode, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch, Timestamp,
+    Direction, ErrorCode, ListedPayment, Order, PaymentKey, PaymentPage, PaymentQuery, TextMatch,
+    Timestamp,
 };
 use kupari_protocol::api::{ListQuery, QueueRequest, Request};
 use kupari_types::Genesis;
@@ -160,7 +161,9 @@ pub(super) fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         Direction::Incoming => (payment.payee, payment.payer),
         Direction::Outgoing => (payment.payer, payment.payee),
     };
+    let refund_of = payment.refund_of.map(|key| PaymentKey { payer: payee.clone(), ..*key }.into());
     ListedPayment {
+        refund_of,
         direction,
         payer,
         payee,

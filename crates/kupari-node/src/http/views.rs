@@ -1,6 +1,8 @@
 //! Conversions from the core's values to their JSON form.
 
-use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, WithTotal};
+use kupari_client::api::{
+    self as json, EventData, PaymentKey, RefusalReason, RemittanceDetails, WithTotal,
+};
 use kupari_protocol::api::{
     AccountChange, AccountChangeKind, ActionKind, BalanceCrossing, Cursor, Event, EventBody,
     Failure, FeedCorrection, FeedSum, MissingRange, PaymentStatus, PaymentView, Priority,
@@ -58,6 +60,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
     };
     let mut payment = json::Payment {
         details: RemittanceDetails::new(Some(&view.remittance)),
+        refund_of: PaymentKey::find_refunded(Some(&view.remittance), || get_name(node, view.payee)),
         id: view.remittance.id,
         payer: get_name(node, node.member()),
         payee: get_name(node, view.payee),
@@ -155,9 +158,20 @@ fn convert_correction(node: &NodeHandle, correction: FeedCorrection) -> json::Fe
 pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
     let convert_received = |payer, sequence, amount_minor, remittance: Option<Remittance>| {
         let details = RemittanceDetails::new(remittance.as_ref());
+        let refund_of =
+            PaymentKey::find_refunded(remittance.as_ref(), || get_name(node, node.member()));
         let (id, reference) = remittance.map(|texts| (texts.id, texts.reference)).unzip();
         let (payer, currency) = (get_name(node, payer), node.membership().config.currency());
-        json::ReceivedPayment { payer, sequence, amount_minor, currency, id, reference, details }
+        json::ReceivedPayment {
+            payer,
+            sequence,
+            amount_minor,
+            currency,
+            id,
+            reference,
+            details,
+            refund_of,
+        }
     };
     let revision = match event.body {
         EventBody::RevisedAccount(_, revision) | EventBody::RevisedStatement(_, revision) => {

@@ -1,11 +1,14 @@
-//! Applies a token's limits to the new payments of one request.
+//! Applies a token's limits, and those of refunds, to the new payments of one request.
+
+use std::io;
 
 use super::Actor;
+use super::refunds::RefundLimits;
 use crate::api::{PaymentError, PaymentRequest};
+use crate::state::Committed;
 use crate::step::Step;
 
 /// What the payments that are admitted so far leave to the next one.
-#[derive(Clone)]
 pub(crate) struct Admission<'a> {
     actor: &'a Actor,
     approval_above: u64,
@@ -13,23 +16,30 @@ pub(crate) struct Admission<'a> {
     /// The funds that no queued payment needs. A hold reserves them at once, without waiting for its turn.
     spare_funds: u128,
     due_by_ms: u64,
+    refund_limits: RefundLimits,
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(step: &Step, actor: &'a Actor) -> Self {
+    pub fn new(
+        step: &Step,
+        committed: &mut Committed<'_>,
+        actor: &'a Actor,
+        payments: &[PaymentRequest],
+    ) -> io::Result<Self> {
         let (state, policy) = (step.state(), actor.find_policy(step));
         let daily_remainder = policy.and_then(|policy| policy.max_daily).map(|limit| {
             let usage = state.access.tokens[&actor.name].sum_usage(step.get_timestamp_ms());
             limit.saturating_sub(usage.try_into().unwrap_or(u64::MAX))
         });
         let unfunded_amount = state.outbox().queued_amount() - state.outbox().reserved_amount();
-        Self {
+        Ok(Self {
             actor,
             approval_above: policy.and_then(|policy| policy.approval_above).unwrap_or(u64::MAX),
             daily_remainder,
             spare_funds: state.get_available_balance().saturating_sub(unfunded_amount),
             due_by_ms: step.clock.get_interval(step.now).earliest_ms,
-        }
+            refund_limits: RefundLimits::load(step, committed, payments)?,
+        })
     }
 
     /// Sets who submitted `request`, and what it waits for. A requeued payment has both already.
@@ -52,6 +62,7 @@ impl<'a> Admission<'a> {
 
     pub fn check_limits(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
         self.actor.check_payment(step, request)?;
+        self.refund_limits.check_payment(request)?;
         match self.daily_remainder.filter(|&remainder| request.amount > remainder) {
             Some(remainder) => Err(PaymentError::DailyLimit { remainder }),
             None => Ok(()),
@@ -61,6 +72,7 @@ impl<'a> Admission<'a> {
     /// Counts `request`, which has passed [`Self::check_limits`].
     pub fn count_payment(&mut self, request: &PaymentRequest) {
         self.daily_remainder = self.daily_remainder.map(|remainder| remainder - request.amount);
+        self.refund_limits.count_payment(request);
         // All payments of a group must get the same controls.
         if request.options.get_group().is_none() {
             self.spare_funds = self.spare_funds.saturating_sub(request.amount.into());

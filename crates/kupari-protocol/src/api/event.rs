@@ -47,6 +47,7 @@ impl Event {
         /// Field names, numbers, times, the cursor and the members' names.
         const FIXED_BYTES: usize = 808;
         const STATEMENT_FIGURE_BYTES: usize = 768;
+        const REFUND_BYTES: usize = 128;
         const NAME_FIELD_BYTES: usize = 18;
         const METADATA_ENTRY_BYTES: usize = 64;
         let count_json_bytes = |text: &str| {
@@ -60,7 +61,9 @@ impl Event {
         let count_remittance_bytes = |remittance: &Remittance| {
             let text_bytes: usize = remittance.list_texts().into_iter().map(count_json_bytes).sum();
             // The event's own id may repeat the payment's.
-            text_bytes + 2 * count_json_bytes(&remittance.id)
+            text_bytes
+                + 2 * count_json_bytes(&remittance.id)
+                + remittance.get_refunded_sequence().map_or(0, |_| REFUND_BYTES)
         };
         let text_bytes = match &self.body {
             EventBody::Received { remittance: Some(remittance), .. }

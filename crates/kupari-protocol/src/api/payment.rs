@@ -189,6 +189,15 @@ pub enum PaymentError {
     DailyLimit { remainder: u64 },
     #[error("an atomic request must fit into one batch, and this row exceeds its size")]
     GroupTooLarge,
+    #[error("refund_of names no payment whose details this member has received")]
+    UnknownOriginal,
+    #[error("amount_minor exceeds what earlier refunds leave of the payment, which is {remainder}")]
+    RefundLimit { remainder: u64 },
+    #[error("one request may refund at most {limit} payments")]
+    TooManyRefunds { limit: u32 },
+    /// Retryable.
+    #[error("the member is recovering records, which may include other refunds of this payment")]
+    UnverifiableRefund,
 }
 
 impl PaymentOptions {
@@ -285,6 +294,11 @@ impl PaymentRequest {
         [("payee", self.payee != accepted.payee), ("amount_minor", self.amount != accepted.amount)]
             .into_iter()
             .chain(texts)
+            .chain([(
+                "refund_of",
+                self.remittance.get_refunded_sequence()
+                    != accepted.remittance.get_refunded_sequence(),
+            )])
             .chain(options.into_iter().filter(|_| are_options_known))
             .find_map(|(field, is_different)| is_different.then_some(field))
     }

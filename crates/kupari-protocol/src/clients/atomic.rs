@@ -41,7 +41,8 @@ pub(super) fn check_group(
             false => RequestError::AtomicRow(index as u32, PaymentError::IdConflict { id, field }),
         }));
     }
-    let (mut admission, mut queue_size) = (Admission::new(step, actor), QueueSize::new(step));
+    let (mut admission, mut queue_size) =
+        (Admission::new(step, committed, actor, payments)?, QueueSize::new(step));
     let mut remittance_bytes = 0;
     Ok(payments.iter_mut().enumerate().try_for_each(|(index, request)| {
         // The room in the queue depends on whether the payment waits for an approval.

@@ -50,7 +50,7 @@ impl Submit {
         record_clock_status(step);
         let accepted_at_ms = step.get_timestamp_ms();
         let mut queue_size = QueueSize::new(step);
-        let mut admission = Admission::new(step, actor);
+        let mut admission = Admission::new(step, committed, actor, &payments)?;
         let mut accepted = Vec::new();
         let group_failure = find_group_failure(step, committed, &payments)?;
         let mut rows = Vec::with_capacity(payments.len());

@@ -266,6 +266,6 @@ impl HistoryEntry {
             let payee = self.get_receipts().first().map_or(payer, |receipt| receipt.payee);
             Some(create_batch_key(payer, self.find_sequences(payer)?.end.saturating_sub(1), payee))
         });
-        batch_keys.collect()
+        batch_keys.chain(super::refunds::list_refund_keys(self)).collect()
     }
 }

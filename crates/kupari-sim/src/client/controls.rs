@@ -48,6 +48,12 @@ impl Client {
         Vec::from_iter((index - group.index as usize..).take(group.payment_count as usize))
     }
 
+    fn dissolve_group(&mut self, index: usize) {
+        for index in self.list_atomic_indexes(index) {
+            self.payments[index].request.options.controls_mut().group = None;
+        }
+    }
+
     /// Returns a request for each atomic group among `indexes`, and one for the other payments.
     pub(super) fn split_requests(&self, indexes: &[usize]) -> Vec<Vec<usize>> {
         let is_atomic = |index: &usize| self.payments[*index].request.options.get_group().is_some();
@@ -153,6 +159,13 @@ impl Simulation {
         let (is_intact, client) = (self.checker.is_intact(member), &mut self.groups[group].client);
         let is_refused = *result == Err(AccessError::InvalidToken.into());
         match (kind, result) {
+            // The payee that has the other ids of the group may never return them.
+            (CallKind::Payments(known), Err(RequestError::NotReady(reason)))
+                if known.len() > 1 && reason.contains("forgot") =>
+            {
+                client.dissolve_group(known[0].0)
+            }
+            (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => return Ok(false),
             (&CallKind::Revoke(number), Ok(_)) => client.tokens.revoked_numbers.push(number),
             (CallKind::RevokedToken, _) => {
                 require!(
@@ -172,9 +185,7 @@ impl Simulation {
             ) => {}
             // A rollback has left only some of the ids in use, so the client pays the others alone.
             (CallKind::Payments(known), Err(RequestError::AtomicRow(..))) if !is_intact => {
-                for &(index, _) in known {
-                    client.payments[index].request.options.controls_mut().group = None;
-                }
+                client.dissolve_group(known[0].0)
             }
             _ => return Ok(is_refused),
         }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
-    Currency, FundsPolicy, NewPayment, Payment, Priority, RefusalReason, Submission, Timestamp,
-    WaitingOn,
+    Currency, FundsPolicy, NewPayment, Payment, PaymentKey, Priority, RefusalReason, Submission,
+    Timestamp, WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
 use kupari_client::{EarlierAttempts, MemberClient};
@@ -59,6 +59,9 @@ pub struct PaymentDetails {
     /// The leg of the shipment for the payee, up to 35 characters.
     #[arg(long, value_name = "TEXT")]
     leg: Option<String>,
+    /// The sequence number of the payee's payment that this one returns, wholly or in part.
+    #[arg(long, value_name = "SEQUENCE")]
+    refund_of: Option<u64>,
 }
 
 /// The options of every command that submits payments.
@@ -155,6 +158,9 @@ pub async fn submit_single_payment(
         [details.reference, details.memo, details.invoice, details.shipment, details.leg]
             .map(Option::unwrap_or_default);
     let request = NewPayment {
+        refund_of: details
+            .refund_of
+            .map(|sequence| PaymentKey { payer: payee.clone(), sequence }.into()),
         id,
         payee,
         amount_minor,

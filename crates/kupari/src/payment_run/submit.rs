@@ -115,6 +115,15 @@ pub async fn submit_rows(
             }
             let results = match results {
                 Ok(results) => results,
+                // The member has rejected the atomic request whole, and has seen no other.
+                Err(NodeError::Api(problem))
+                    if is_atomic
+                        && problem.status < 500
+                        && !is_in_doubt[0]
+                        && outcomes[0].is_none() =>
+                {
+                    return (vec![Some(Err(problem)); rows.len()], Ok(()));
+                }
                 Err(error) => return (outcomes, Err(error)),
             };
             let held_ids = if should_confirm { list_held_ids(&results) } else { Vec::new() };

@@ -15,6 +15,7 @@ mod payment_runs;
 mod queue;
 mod rate_limits;
 mod receipts;
+mod refunds;
 mod remittance;
 mod tokens;
 mod unicode;
