@@ -8,6 +8,7 @@ mod injector;
 mod payer;
 mod readers;
 mod repeater;
+mod token_user;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -80,6 +81,7 @@ pub async fn run_fault_test(
             readers.spawn(readers::follow_feed(caller.clone(), member, fork_random()));
         }
         readers.spawn(readers::follow_balance(caller.clone(), member, fork_random()));
+        writers.spawn(token_user::use_tokens(caller.clone(), member));
     }
 
     let run_phases = async {
