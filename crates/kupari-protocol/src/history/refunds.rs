@@ -38,7 +38,7 @@ fn list_refunds(entry: &HistoryEntry) -> Vec<Refund<'_>> {
     match &entry.body {
         HistoryBody::Sent(batch) => {
             let requests = batch.payments.iter().map(|payment| &payment.request);
-            (requests.zip(batch.certified.header.first_sequence..))
+            (requests.zip(batch.get_sequences()))
                 .filter_map(|(it, sequence)| {
                     create_refund(it.payee, sequence, it.amount, &it.remittance)
                 })
