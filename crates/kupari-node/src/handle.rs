@@ -161,6 +161,11 @@ impl NodeHandle {
     pub fn get_local_status(&self) -> LocalStatus {
         self.status.borrow().clone()
     }
+
+    /// Returns the size of this node's history, or 0 while its core is not running.
+    pub fn get_history_bytes(&self) -> u64 {
+        self.status.borrow().node.as_ref().map_or(0, |node| node.history_bytes)
+    }
 }
 
 /// Returns the answer to a call that the node's shutdown interrupts.

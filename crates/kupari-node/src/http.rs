@@ -109,6 +109,8 @@ struct Api {
     event_calls: Pool,
     /// For searches, checks and lists of statements.
     search_threads: ThreadLimit,
+    /// For the readers that are far behind the end of the feed.
+    backlog_pages: ThreadLimit,
     /// For exports of receipts, whose size is unknown until the core has built them.
     receipt_threads: ThreadLimit,
     /// One unit for each export of a statement.
@@ -199,6 +201,7 @@ pub async fn serve_listener(
         read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
         event_budget: MemoryBudget::new(READ_BUDGET_BYTES),
         event_calls: Pool::new(events::MAX_CALLS),
+        backlog_pages: ThreadLimit::new(events::MAX_BACKLOG_PAGES),
         search_threads: ThreadLimit::new(search::MAX_THREADS),
         receipt_threads: ThreadLimit::new(receipts::MAX_THREADS),
         exports: Pool::new(statements::MAX_EXPORTS),

@@ -22,6 +22,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::encoding::{decode, encode};
 use kupari_types::{Digest, Domain};
 
 use crate::api::RequestError;
@@ -107,6 +108,16 @@ pub trait HistoryStore {
     /// Returns the entry that starts at the boundary `start`, which is before the end, and the
     /// position after it.
     fn read(&mut self, start: HistoryPosition) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)>;
+
+    /// Like `read`, but returns the entry's encoding.
+    fn read_encoded(&mut self, start: HistoryPosition) -> io::Result<(Vec<u8>, HistoryPosition)> {
+        self.read(start).map(|(entry, next)| (encode(&entry), next))
+    }
+
+    /// Like `append`, for the result of a sibling's `read_encoded`.
+    fn append_encoded(&mut self, encoded: Vec<u8>) -> io::Result<()> {
+        self.append(decode(&encoded)?)
+    }
 
     /// Like `read`, for a sequential scan that can wait. Returns `None` instead of blocking on an
     /// archive or failing with it. The caller repeats the call later.

@@ -23,12 +23,19 @@ use super::error::ApiError;
 use super::extract::{Query, WaitMs, check_limit};
 use super::revocation::run_until_revoked;
 use super::slots::try_acquire_lease;
+use super::threads::ThreadPermit;
 use super::views::{convert_event, format_cursor, parse_cursor};
 use super::{Api, ApiState};
 
 /// The event requests that one node may have open in the core. It is far below the core's own
 /// limit on calls, so readers leave room for payments.
 pub(super) const MAX_CALLS: usize = 2_048;
+/// The pages that are built at once for readers with a backlog. However many of those there are, a
+/// payment or a reader at the end of the feed then waits for at most this many pages, in the core
+/// and on the API's threads.
+pub(super) const MAX_BACKLOG_PAGES: usize = 2;
+/// A reader has a backlog if this much history follows its cursor.
+const BACKLOG_BYTES: u64 = 2 << 20;
 const STREAM_PAGE_LIMIT: u32 = 1_000;
 /// The longest silence on a stream.
 const STREAM_WAIT_MS: u32 = 15_000;
@@ -69,6 +76,8 @@ pub(super) struct StreamParameters {
 struct Page {
     events: Vec<Event>,
     next_cursor: Cursor,
+    /// Held until the events are encoded.
+    _backlog_permit: Option<ThreadPermit>,
 }
 
 fn parse_start(field: &str, text: &str) -> Result<EventStart, ApiError> {
@@ -90,10 +99,25 @@ async fn fetch_page(
 ) -> Result<Page, ApiError> {
     // A client that disconnects drops its handler, and the core then ends the call too.
     let _lease = try_acquire_lease(&api.event_calls, 1).ok_or(RequestError::Overloaded)?;
-    match api.call(Request::Feed(FeedRequest::GetEvents { after, limit, wait_ms })).await? {
-        Response::Events { events, next_cursor } => Ok(Page { events, next_cursor }),
+    let request_page = async |wait_ms, _backlog_permit| match api
+        .call(Request::Feed(FeedRequest::GetEvents { after, limit, wait_ms }))
+        .await?
+    {
+        Response::Events { events, next_cursor } => {
+            Ok(Page { events, next_cursor, _backlog_permit })
+        }
         _ => Err(ApiError::unexpected_response()),
+    };
+    if let EventStart::Cursor(cursor) = after
+        && api.node.get_history_bytes().saturating_sub(cursor.position.offset) >= BACKLOG_BYTES
+    {
+        // No permit is held during a long poll.
+        let page = request_page(0, Some(api.backlog_pages.acquire_permit().await?)).await?;
+        if !page.events.is_empty() {
+            return Ok(page);
+        }
     }
+    request_page(wait_ms, None).await
 }
 
 /// Read the event feed

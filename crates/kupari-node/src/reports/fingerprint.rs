@@ -111,7 +111,7 @@ impl PaymentSelector {
 }
 
 fn sort_keys(mut keys: Vec<Key>) -> Vec<RangeInclusive<Key>> {
-    keys.sort_unstable();
+    keys.sort_unstable_by_key(|key| key.get_posting_order());
     keys.dedup();
     keys.into_iter().map(|key| key..=key).collect()
 }

@@ -148,7 +148,7 @@ impl SearchIndex {
                 self.tail.write_segment(&self.file.file, self.file_length)?;
                 let start = self.sealed.last().map(|it| it.summary.end).unwrap_or_default();
                 let coverage = Coverage { start, end: self.get_end(), seed: 0 };
-                let keys = self.tail.iter_lookup_keys();
+                let keys = self.tail.lookup_keys.iter().copied();
                 directory::add_segment(&self.directory, coverage, self.sealed.len(), keys)?;
                 return self.load_segment();
             }

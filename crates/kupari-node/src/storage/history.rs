@@ -24,7 +24,7 @@ use std::time::Instant;
 use kupari_protocol::history::{
     DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore, IdKey, IdState, OwnPayment,
 };
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{decode, encode};
 
 use super::directory::{CATALOG_FILE, HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
 use super::file::{create_corruption_error, is_corruption, is_existing_path};
@@ -232,12 +232,29 @@ impl DiskHistory {
         self.index.finish_flushes().map_err(|error| self.index.isolate_error(error))
     }
 
-    fn read_from_file(
-        &self,
-        start: HistoryPosition,
-    ) -> io::Result<(HistoryEntry, HistoryPosition)> {
-        let (encoded, next) = self.file.read(start, self.end)?;
-        Ok((self.file.decode_entry(&encoded, start.offset)?, next))
+    fn append_entry(&mut self, entry: Arc<HistoryEntry>, encoded: Vec<u8>) -> io::Result<()> {
+        self.record_corruption(|history| {
+            let start = history.end;
+            let next = start.advance(&encoded);
+            if history.index.get_end() != start && !history.index.get_view().has_boundary(next)? {
+                tracing::warn!(offset = start.offset, "the history diverged; rebuilding its index");
+                history.index.clear()?;
+                history.extend_index()?;
+            }
+            history.file.append(&encoded, next)?;
+            if history.index.get_end() == start {
+                history.index.append(&entry, encoded, next)?;
+            }
+            if let Some(observer) = &history.observer {
+                observer(&entry);
+            }
+            history.cache.insert(start, entry, next);
+            history.end = next;
+            if let Some(archiver) = &history.archiver {
+                archiver.advance(next);
+            }
+            Ok(())
+        })
     }
 
     /// Returns the latest entry with `key`.
@@ -295,28 +312,12 @@ impl HistoryStore for DiskHistory {
     }
 
     fn append(&mut self, entry: Arc<HistoryEntry>) -> io::Result<()> {
-        self.record_corruption(|history| {
-            let (start, encoded) = (history.end, encode(&entry));
-            let next = start.advance(&encoded);
-            if history.index.get_end() != start && !history.index.get_view().has_boundary(next)? {
-                tracing::warn!(offset = start.offset, "the history diverged; rebuilding its index");
-                history.index.clear()?;
-                history.extend_index()?;
-            }
-            history.file.append(&encoded, next)?;
-            if history.index.get_end() == start {
-                history.index.append(&entry, encoded, next)?;
-            }
-            if let Some(observer) = &history.observer {
-                observer(&entry);
-            }
-            history.cache.insert(start, entry, next);
-            history.end = next;
-            if let Some(archiver) = &history.archiver {
-                archiver.advance(next);
-            }
-            Ok(())
-        })
+        let encoded = encode(&entry);
+        self.append_entry(entry, encoded)
+    }
+
+    fn append_encoded(&mut self, encoded: Vec<u8>) -> io::Result<()> {
+        self.append_entry(decode(&encoded)?, encoded)
     }
 
     fn read(&mut self, start: HistoryPosition) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)> {
@@ -324,15 +325,23 @@ impl HistoryStore for DiskHistory {
             self.last_read_end = cached.1;
             return Ok(cached);
         }
+        let (encoded, next) = self.read_encoded(start)?;
+        let entry = Arc::new(
+            self.record_corruption(|history| history.file.decode_entry(&encoded, start.offset))?,
+        );
+        self.cache.insert(start, entry.clone(), next);
+        Ok((entry, next))
+    }
+
+    fn read_encoded(&mut self, start: HistoryPosition) -> io::Result<(Vec<u8>, HistoryPosition)> {
         if start == self.end || !self.contains(start)? {
             let message = format!("no history entry starts at {start:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let (entry, next) = self.record_corruption(|history| history.read_from_file(start))?;
-        let entry = Arc::new(entry);
-        self.cache.insert(start, entry.clone(), next);
+        let (encoded, next) =
+            self.record_corruption(|history| history.file.read(start, history.end))?;
         self.last_read_end = next;
-        Ok((entry, next))
+        Ok((encoded, next))
     }
 
     fn poll_entry(

@@ -11,4 +11,5 @@ mod intact_data;
 mod lost_writes;
 mod model;
 mod opening;
+mod read_ahead;
 mod replacement;

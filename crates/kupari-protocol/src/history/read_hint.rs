@@ -27,7 +27,7 @@ pub struct ReadHint<'a> {
 pub enum HistoryQuery {
     /// Those with the next `limit` events.
     Events { cursor: Cursor, limit: usize },
-    /// Those that start within `byte_count` of `start`.
+    /// The encodings of those that start within `byte_count` of `start`.
     Range { start: HistoryPosition, byte_count: u64 },
     /// The first `limit` batches of `payer` from `sequence` on, up to a decoded size of `byte_count`.
     Batches { payer: AccountId, sequence: u64, limit: usize, byte_count: usize },
@@ -45,12 +45,30 @@ impl HistoryQuery {
 
     /// Reads the selected entries of `history`, and discards them.
     pub fn read_entries(self, history: &mut dyn HistoryStore) -> io::Result<()> {
-        let (mut position, end_offset, mut event_count) = match self {
-            Self::Events { cursor, limit } => {
-                (cursor.position, u64::MAX, usize::from(cursor.event_count) + limit)
+        if let Some(start) = self.get_start()
+            && !history.contains(start)?
+        {
+            return Ok(());
+        }
+        let end_offset = history.get_end().offset;
+        match self {
+            Self::Events { cursor: Cursor { mut position, event_count, .. }, limit } => {
+                let (mut summand_count, mut entry_count) = (0, 0);
+                // A full page ends at the first event beyond it.
+                while position.offset < end_offset
+                    && summand_count <= event_count as usize + limit
+                    && entry_count < MAX_ENTRY_COUNT
+                {
+                    let (entry, next) = history.read(position)?;
+                    summand_count += iter_summands(&entry).count();
+                    (position, entry_count) = (next, entry_count + 1);
+                }
             }
             Self::Range { start, byte_count } => {
-                (start, start.offset.saturating_add(byte_count), usize::MAX)
+                let mut position = start;
+                while position.offset < end_offset && position.offset - start.offset < byte_count {
+                    position = history.read_encoded(position)?.1;
+                }
             }
             Self::Batches { payer, sequence, limit, mut byte_count } => {
                 for start in find_batches(history, payer, sequence, limit)? {
@@ -60,18 +78,7 @@ impl HistoryQuery {
                         break;
                     }
                 }
-                return Ok(());
             }
-        };
-        let entry_count = if history.contains(position)? { MAX_ENTRY_COUNT } else { 0 };
-        for _ in 0..entry_count {
-            if position.offset >= end_offset.min(history.get_end().offset) {
-                break;
-            }
-            let (entry, next) = history.read(position)?;
-            // A full page ends at the first event beyond it.
-            let Some(rest) = event_count.checked_sub(iter_summands(&entry).count()) else { break };
-            (position, event_count) = (next, rest);
         }
         Ok(())
     }

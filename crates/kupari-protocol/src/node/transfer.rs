@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kupari_replication::{Install, Term};
@@ -15,7 +14,7 @@ use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
 
 use super::Node;
-use crate::history::{HistoryEntry, HistoryPosition, HistoryStore, catch_damage};
+use crate::history::{HistoryPosition, HistoryStore, catch_damage};
 use crate::node_io::{Effect, PagePosition, SiblingMessage};
 use crate::state::MemberState;
 
@@ -24,8 +23,8 @@ const CHUNK_TIMEOUT_MS: u64 = 2_000;
 const PAGE_LIFETIME_MS: u64 = 60_000;
 const MIN_CHUNK_BYTES: u64 = 4 << 10;
 
-/// The next entries and, if they are the last ones, the snapshot that goes with them.
-type Page = (Vec<Arc<HistoryEntry>>, Option<Install>);
+/// The encodings of the next entries and, if they are the last ones, the snapshot that goes with them.
+type Page = (Vec<Vec<u8>>, Option<Install>);
 
 #[derive(Default)]
 pub(super) struct Transfer {
@@ -200,7 +199,8 @@ impl<H: HistoryStore> Node<H> {
         while position != self.history_end
             && position.offset - start.offset < self.options.tuning.history_page_bytes
         {
-            let Ok((entry, next_position)) = catch_damage(self.history.read(position))? else {
+            let Ok((entry, next_position)) = catch_damage(self.history.read_encoded(position))?
+            else {
                 return Ok(None);
             };
             entries.push(entry);
@@ -238,7 +238,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     fn apply_page(&mut self, (entries, install): Page) -> io::Result<()> {
-        entries.into_iter().try_for_each(|entry| self.history.append(entry))?;
+        entries.into_iter().try_for_each(|entry| self.history.append_encoded(entry))?;
         if let Some(install) = install.filter(|install| self.replica.can_install(install)) {
             let snapshot = Some(&install.snapshot);
             (self.history_end, self.committed) =

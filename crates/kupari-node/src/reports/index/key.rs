@@ -1,4 +1,5 @@
-//! The keys of the search index. Two bits give the kind of a key, and 38 bits its value.
+//! The keys of the search index. Two bits give the kind of a key, and 38 bits its value. The hash of an
+//! id or a text continues in the highest 24 bits, which only the directory uses.
 
 use std::ops::RangeInclusive;
 
@@ -10,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::reports::Topic;
 
 const VALUE_BITS: u32 = 38;
+/// The bits of a key that a posting has.
+const POSTING_BITS: u32 = VALUE_BITS + 2;
 /// Fits every member and the ledger.
 const MEMBER_BITS: u32 = 11;
 const _: () = assert!(kupari_types::MAX_MEMBER_COUNT < 1 << MEMBER_BITS);
@@ -39,9 +42,18 @@ impl Key {
         Self(kind << VALUE_BITS | value & ((1 << VALUE_BITS) - 1))
     }
 
+    fn from_hash(kind: u64, hash: u64) -> Self {
+        Self(Self::new(kind, hash).0 | hash >> POSTING_BITS << POSTING_BITS)
+    }
+
+    /// Returns a value by which keys sort like their postings.
+    pub fn get_posting_order(self) -> u64 {
+        self.0.rotate_right(POSTING_BITS)
+    }
+
     /// Returns whether this is the key of an id, a text or a fingerprint.
     pub(super) fn is_lookup(self) -> bool {
-        matches!(self.0 >> VALUE_BITS, 1 | 2)
+        matches!(self.0 >> VALUE_BITS & 3, 1 | 2)
     }
 
     pub fn from_party(class: Class, counterparty: AccountId) -> Self {
@@ -62,18 +74,18 @@ impl Key {
     }
 
     pub fn from_id(id: &str) -> Self {
-        Self::new(1, xxh3_64(simplify_text(id).as_bytes()))
+        Self::from_hash(1, xxh3_64(simplify_text(id).as_bytes()))
     }
 
     /// Returns the key of the remittance text at `index`. An empty text is not indexed.
     pub fn from_text(index: usize, text: &str) -> Option<Self> {
         (!text.is_empty())
-            .then(|| Self::new(2, xxh3_64(simplify_text(text).as_bytes()) ^ index as u64))
+            .then(|| Self::from_hash(2, xxh3_64(simplify_text(text).as_bytes()) ^ index as u64))
     }
 
     /// Returns the key of the outgoing payments that record a fingerprint with `hash`.
     pub fn from_fingerprint(hash: u64) -> Self {
-        Self::new(2, hash)
+        Self::from_hash(2, hash)
     }
 
     /// Returns the key of the late details of the batch `header`.

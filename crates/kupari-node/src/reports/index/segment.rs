@@ -83,6 +83,8 @@ pub(in crate::reports) struct Segment {
 pub(super) struct SegmentBuilder {
     pub summary: Summary,
     postings: Vec<u64>,
+    /// The keys of its ids, texts and fingerprints, with repeats.
+    pub lookup_keys: Vec<Key>,
 }
 
 impl TimeRange {
@@ -132,7 +134,7 @@ impl SegmentBuilder {
             statements: Vec::new(),
             sequences: Vec::new(),
         };
-        Self { summary, postings: Vec::new() }
+        Self { summary, postings: Vec::new(), lookup_keys: Vec::new() }
     }
 
     /// Returns how much of the history the segment covers.
@@ -147,7 +149,10 @@ impl SegmentBuilder {
     /// Adds `entry`, which starts at the end of the segment and ends at `next`.
     pub fn add_entry(&mut self, entry: &HistoryEntry, next: HistoryPosition) {
         let (offset, summary) = (self.get_history_bytes(), &mut self.summary);
-        let mut add_key = |key: Key| self.postings.push(key.0 << OFFSET_BITS | offset);
+        let mut add_key = |key: Key| {
+            self.postings.push(key.0 << OFFSET_BITS | offset);
+            self.lookup_keys.extend(key.is_lookup().then_some(key));
+        };
         for (_, row) in list_rows(entry) {
             add_key(Key::from_party(
                 Class(row.direction, row.get_public_status()),
@@ -214,13 +219,6 @@ impl SegmentBuilder {
         let prefix = encode(&(header.len() as u32, compute_header_checksum(&header)));
         file.write_all_at(&[prefix, header, postings].concat(), file_offset)?;
         file.sync_data()
-    }
-
-    /// Iterates over the distinct keys of ids, texts and fingerprints of a written segment.
-    pub fn iter_lookup_keys(&self) -> impl Iterator<Item = Key> {
-        let groups =
-            self.postings.chunk_by(|left, right| left >> OFFSET_BITS == right >> OFFSET_BITS);
-        groups.map(|postings| Key(postings[0] >> OFFSET_BITS)).filter(|key| key.is_lookup())
     }
 }
 

@@ -97,8 +97,18 @@ impl DiskHistory {
         let ids = Vec::from_iter(hint.ids.into_iter().filter(needs_disk).map(str::to_owned));
         let is_cached = |start| start == self.end || self.cache.get(start).is_some();
         let query = hint.query.filter(|query| !query.get_start().is_some_and(is_cached));
+        let first_start = query.and_then(|query| query.get_start());
+        let first_entry = first_start.and_then(|start| {
+            self.read_ahead.entries.get(start).map(|(entry, next)| (start, entry, next))
+        });
         (!ids.is_empty() || query.is_some()).then(|| ReadAhead {
-            snapshot: Snapshot::new(self.create_reader(), index.clone(), self.end),
+            snapshot: Snapshot {
+                reader: self.create_reader(),
+                index: index.clone(),
+                end: self.end,
+                entries: Vec::from_iter(first_entry),
+                memory_bytes: 0,
+            },
             ids,
             query,
             truncation_count: self.read_ahead.truncation_count,
@@ -161,10 +171,6 @@ struct Snapshot {
 }
 
 impl Snapshot {
-    fn new(reader: HistoryReader, index: IndexView, end: HistoryPosition) -> Self {
-        Self { reader, index, end, entries: Vec::new(), memory_bytes: 0 }
-    }
-
     fn find_ids(&self, ids: &[String]) -> Vec<(String, CachedId)> {
         let (mut results, mut last_entry) = (Vec::new(), None);
         let mut scanner = self.reader.create_scanner(READ_AHEAD_BYTES);
@@ -197,12 +203,21 @@ impl HistoryStore for Snapshot {
     }
 
     fn read(&mut self, start: HistoryPosition) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)> {
+        // A reader that pages through a large entry decodes it once.
+        if let Some((_, entry, next)) = self.entries.last().filter(|last| last.0 == start) {
+            return Ok((entry.clone(), *next));
+        }
         if self.memory_bytes > ENTRY_CACHE_BYTES / 2 {
             return Err(io::Error::other("the entries exceed half of the cache"));
         }
         let (entry, next) = self.reader.create_scanner(0).read_entry(start.offset)?;
         self.memory_bytes += entry.estimate_memory_bytes();
         Ok((self.entries.push_mut((start, entry.into(), next)).1.clone(), next))
+    }
+
+    /// Fills only the page cache.
+    fn read_encoded(&mut self, start: HistoryPosition) -> io::Result<(Vec<u8>, HistoryPosition)> {
+        self.reader.create_scanner(0).read_encoded(start.offset)
     }
 
     fn find(&mut self, key: &[u8]) -> io::Result<Option<HistoryPosition>> {

@@ -43,16 +43,19 @@ impl HistoryReader {
 impl EntryScanner<'_> {
     /// Returns the entry that starts at the boundary `offset`, and the position after it.
     pub fn read_entry(&mut self, offset: u64) -> io::Result<(HistoryEntry, HistoryPosition)> {
+        let (encoded, next) = self.read_encoded(offset)?;
+        Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
+    }
+
+    pub(super) fn read_encoded(&mut self, offset: u64) -> io::Result<(Vec<u8>, HistoryPosition)> {
         let (start, file) = (self.read_position(offset)?, &self.reader.0);
         let read_at = |output: &mut [u8], offset| self.read_at(output, offset);
-        let (encoded, next) =
-            parse_frame(read_at, file.get_path(), start, None).inspect_err(|error| {
-                // The core repeats the read, so it must not be one of an unreachable archive.
-                if is_corruption(error) || is_media_error(error) {
-                    *file.lock_failed_read() = Some(start);
-                }
-            })?;
-        Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
+        parse_frame(read_at, file.get_path(), start, None).inspect_err(|error| {
+            // The core repeats the read, so it must not be one of an unreachable archive.
+            if is_corruption(error) || is_media_error(error) {
+                *file.lock_failed_read() = Some(start);
+            }
+        })
     }
 
     /// Returns the boundary at `offset`, with the checksum that precedes it.

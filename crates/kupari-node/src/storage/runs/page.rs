@@ -2,13 +2,13 @@
 
 use kupari_types::encoding::{read_varint, write_varint};
 
-/// The first byte of a key that continues with a uniformly distributed big-endian `u64`.
+/// The first byte of a key that continues with the leading bytes of a uniformly distributed big-endian `u64`.
 const HASHED_KEY_PREFIX: u8 = 0xff;
 
 /// A key and a value. Records sort by both, and several may have one key.
 pub(crate) type Record<'a> = (&'a [u8], &'a [u8]);
 
-/// Returns a key that the filters cover.
+/// Returns a key that the filters cover. Trailing bytes that are zero in every hash may be cut off.
 pub(crate) fn create_hashed_key(hash: u64) -> [u8; 9] {
     let mut key = [HASHED_KEY_PREFIX; 9];
     key[1..].copy_from_slice(&hash.to_be_bytes());
@@ -16,7 +16,9 @@ pub(crate) fn create_hashed_key(hash: u64) -> [u8; 9] {
 }
 
 pub(super) fn find_key_hash(key: &[u8]) -> Option<u64> {
-    Some(u64::from_be_bytes(key.strip_prefix(&[HASHED_KEY_PREFIX])?.try_into().ok()?))
+    let (leading_bytes, mut bytes) = (key.strip_prefix(&[HASHED_KEY_PREFIX])?, [0; 8]);
+    bytes.get_mut(..leading_bytes.len())?.copy_from_slice(leading_bytes);
+    Some(u64::from_be_bytes(bytes))
 }
 
 pub(super) fn write_record(page: &mut Vec<u8>, (key, value): Record<'_>) {

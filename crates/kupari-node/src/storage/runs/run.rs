@@ -17,7 +17,7 @@ use super::filter::Filter;
 use super::page::{Record, compute_checksum, find_key_hash, read_record, write_record};
 use crate::storage::file::{create_corruption_error, describe_error, get_parent, is_media_error};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 4_000 };
 /// The size of each write, and of each read of a merge.
 const BUFFER_BYTES: usize = 256 << 10;
