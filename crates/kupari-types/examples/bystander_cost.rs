@@ -2,13 +2,15 @@
 //!
 //! 300 members pay each other with Zipf-distributed payers and payees, and each payer has one batch in
 //! a bundle every 100 ms. The bystander decodes, expands and validates each batch, encodes it for its
-//! log, and applies it to its working and its committed cut.
+//! log, and applies it to its working and its committed cut. A follower then applies that log.
 
 use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{AccountId, Batch, CompactBatch, Cut, Digest, Head, PaymentList, SignedHeader};
+use kupari_types::{
+    AccountId, Batch, CompactBatch, Cut, Digest, Head, PaymentList, SignedHeader, StoredBatch,
+};
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -78,22 +80,30 @@ fn main() {
             cut.apply_batch(&batch, create_head(&template, &batch));
         }
     }
-    println!("payments/s  batches/bundle  bytes/bundle  CPU us/bundle");
+    println!("payments/s [batches, wire bytes, log bytes, leader us, follower us] per bundle");
     for payments_per_second in [600, 6_000, 60_000, 250_000, 1_000_000, 4_000_000] {
         let (bundles, batch_count) = create_bundles(cut.clone(), &template, payments_per_second);
         let (mut working, mut committed) = (cut.clone(), cut.clone());
+        let (mut follower, mut log) = (cut.clone(), Vec::new());
         let start_ns = read_thread_cpu_ns();
         for compact in bundles.iter().flat_map(|it| decode::<Vec<CompactBatch>>(it).unwrap()) {
             let batch = compact.expand(&working);
             working.check_extension(&batch).unwrap();
-            std::hint::black_box(encode(&CompactBatch::new(&batch)));
+            log.push(encode(&StoredBatch::new(&batch)));
             let head = create_head(&template, &batch);
             working.apply_batch(&batch, head.clone());
             committed.apply_batch(&batch, head);
         }
-        let cpu_us = (read_thread_cpu_ns() - start_ns) as usize / 1_000;
-        let [batches, bytes, cpu_us] =
-            [batch_count, bundles.iter().map(Vec::len).sum(), cpu_us].map(|sum| sum / BUNDLE_COUNT);
-        println!("{payments_per_second:>10}  {batches:>14}  {bytes:>12}  {cpu_us:>13}");
+        let follower_start_ns = read_thread_cpu_ns();
+        for stored in log.iter().map(|bytes| decode::<StoredBatch>(bytes).unwrap()) {
+            let batch = stored.expand_after(&follower.get_tip(stored.payer()));
+            follower.apply_batch(&batch, create_head(&template, &batch));
+        }
+        let [leader_us, follower_us] =
+            [follower_start_ns - start_ns, read_thread_cpu_ns() - follower_start_ns]
+                .map(|time_ns| time_ns as usize / 1_000);
+        let [bytes, log_bytes] = [&bundles, &log].map(|items| items.iter().map(Vec::len).sum());
+        let sums = [batch_count, bytes, log_bytes, leader_us, follower_us];
+        println!("{payments_per_second} {:?}", sums.map(|sum| sum / BUNDLE_COUNT));
     }
 }

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::header::get_first_index;
 use crate::legacy::{self, RemittanceLayout};
 use crate::{
@@ -29,6 +31,13 @@ pub(crate) struct ChainSummary {
     pub totals: Arc<Totals>,
     /// Empty unless the header has format 3.
     pub peaks: Arc<AncestorPeaks>,
+}
+
+/// The roots of a header whose cost grows with its rows.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Roots {
+    pub rows: Digest,
+    pub totals: Digest,
 }
 
 /// The last header of a chain, certified or not, with the totals after it.
@@ -135,18 +144,31 @@ impl<'a> ChainTip<'a> {
     /// Returns the next header with the block height of its parent, or `None` if a total overflows.
     /// In a `body` with payments, it derives the count and the root of `payments`, and ignores
     /// `sequence_count`.
-    pub(crate) fn derive_child(
+    fn derive_child(
+        &self,
+        body: HeaderBody,
+        sequence_count: u32,
+        payments: &PaymentList,
+    ) -> Option<(Header, ChainSummary)> {
+        self.derive_child_with_roots(body, sequence_count, payments, None)
+    }
+
+    /// Like `derive_child`, but takes any `trusted_roots` instead of hashing the rows and the totals.
+    pub(crate) fn derive_child_with_roots(
         &self,
         mut body: HeaderBody,
         mut sequence_count: u32,
         payments: &PaymentList,
+        trusted_roots: Option<Roots>,
     ) -> Option<(Header, ChainSummary)> {
         let changes = self.totals().list_changes(payments)?;
         let new_totals = || changes.iter().map(|&(_, total)| total);
         match &mut body {
             HeaderBody::Rows { row_count, rows_root, .. } => {
                 let leaves = payments.iter_leaves(new_totals());
-                *rows_root = MerkleTree::compute_root(leaves.map(|leaf| leaf.compute_digest()));
+                let digests = leaves.map(|leaf| leaf.compute_digest());
+                *rows_root = trusted_roots
+                    .map_or_else(|| MerkleTree::compute_root(digests), |roots| roots.rows);
                 (*row_count, sequence_count) =
                     (payments.iter().len() as u32, payments.count_payments());
             }
@@ -175,7 +197,8 @@ impl<'a> ChainTip<'a> {
             first_sequence: self.header.map_or(1, Header::next_sequence),
             sequence_count,
             previous: *self.digest,
-            totals_digest: summary.totals.compute_digest(),
+            totals_digest: trusted_roots
+                .map_or_else(|| summary.totals.compute_digest(), |roots| roots.totals),
             outflow: self.outflow() + amount,
             session: self.derive_session(&body, self.has_legacy_child),
             block_height: self.header.map_or(0, |parent| parent.block_height),

@@ -1,9 +1,13 @@
 //! A batch without the header fields that follow from its parent and its rows.
 
+mod stored;
+
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::stored::StoredBatch;
+use crate::chain_tip::Roots;
 use crate::crypto::Signature;
 use crate::encoding::{decode_varint, encode_varint};
 use crate::legacy::CompactLegacyBatch;
@@ -82,6 +86,10 @@ impl CompactBatch {
     /// Restores the batch, given the `parent` that it was checked against. An invalid batch expands
     /// to one that fails [`ChainTip::check_extension`].
     pub fn expand_after(&self, parent: &ChainTip<'_>) -> Batch {
+        self.expand_with_roots(parent, None)
+    }
+
+    fn expand_with_roots(&self, parent: &ChainTip<'_>, trusted_roots: Option<Roots>) -> Batch {
         let &Choices { signature, block_height, ref body, .. } = match &self.0 {
             Form::Current(choices) => choices,
             Form::Legacy(batch) => return batch.expand_after(parent),
@@ -96,12 +104,15 @@ impl CompactBatch {
             }
             CompactBody::Empty => (HeaderBody::Empty, 0, PaymentList::default()),
         };
-        let (header, summary) = parent.derive_child(body, sequence_count, &payments).unzip();
+        let (header, summary) =
+            parent.derive_child_with_roots(body, sequence_count, &payments, trusted_roots).unzip();
         let header =
             Header { block_height, ..header.unwrap_or_else(|| parent.create_empty_header()) };
         let batch = Batch::new(SignedHeader { header, signature }, payments);
-        if let Some(summary) = summary {
-            parent.cache_summary(&batch, &summary);
+        match summary {
+            Some(summary) if trusted_roots.is_some() => _ = batch.summary.set(summary),
+            Some(summary) => parent.cache_summary(&batch, &summary),
+            None => {}
         }
         batch
     }

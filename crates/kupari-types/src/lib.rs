@@ -42,7 +42,7 @@ pub use ancestors::{AncestorPeaks, AncestorProof, AncestorTree};
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
 pub use chain_tip::{ChainTip, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES};
-pub use compact_batch::CompactBatch;
+pub use compact_batch::{CompactBatch, StoredBatch};
 pub use currency::{Currency, CurrencySyntaxError};
 pub use cut::{Cut, CutEntry, CutError};
 pub use details::{

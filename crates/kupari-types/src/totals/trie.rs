@@ -1,7 +1,7 @@
 //! A payer's nonzero totals, as a persistent Merkle trie whose root depends only on its contents.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::BorshSerialize;
 
@@ -31,17 +31,19 @@ fn find_payee(pairs: &[EncodedPair], payee: AccountId) -> Option<usize> {
 
 /// A map from payee to nonzero total. A clone shares all nodes with the original.
 #[derive(Clone, Debug, Default)]
-pub(super) struct TotalsTrie {
-    root: Digest,
-    node: Node,
+pub(super) struct TotalsTrie(Option<Arc<Node>>);
+
+#[derive(Debug)]
+struct Node {
+    /// Computed on first use. A follower takes the roots from its log, and so never needs it.
+    digest: OnceLock<Digest>,
+    contents: Contents,
 }
 
-#[derive(Clone, Debug, Default)]
-enum Node {
-    #[default]
-    Empty,
-    Leaf(Arc<[EncodedPair]>),
-    Branch(Arc<[TotalsTrie; 4]>),
+#[derive(Debug)]
+enum Contents {
+    Leaf(Box<[EncodedPair]>),
+    Branch([TotalsTrie; 4]),
 }
 
 /// Only 64 ids share their low 26 bits, so the `depth` of a branch is at most 12.
@@ -50,27 +52,46 @@ fn get_child_index(payee: AccountId, depth: u32) -> usize {
 }
 
 impl TotalsTrie {
+    fn from_contents(contents: Contents) -> Self {
+        Self(Some(Arc::new(Node { digest: OnceLock::new(), contents })))
+    }
+
+    fn contents(&self) -> Option<&Contents> {
+        Some(&self.0.as_ref()?.contents)
+    }
+
     /// Returns the value of `totals_root`.
     pub fn root(&self) -> Digest {
-        self.root
+        let Some(node) = &self.0 else { return Digest::default() };
+        *node.digest.get_or_init(|| match &node.contents {
+            Contents::Leaf(pairs) => {
+                let value = (pairs.len() as u32, UnprefixedBytes(pairs.as_flattened()));
+                Digest::compute(Domain::TotalsLeaf, &value)
+            }
+            Contents::Branch(children) => {
+                Digest::compute(Domain::TotalsBranch, &children.each_ref().map(Self::root))
+            }
+        })
     }
 
     /// Returns the total of `payee`, or 0.
     pub fn get_total(&self, payee: AccountId) -> u64 {
         let (mut trie, mut depth) = (self, 0);
-        while let Node::Branch(children) = &trie.node {
+        while let Some(Contents::Branch(children)) = trie.contents() {
             (trie, depth) = (&children[get_child_index(payee, depth)], depth + 1);
         }
-        let Node::Leaf(pairs) = &trie.node else { return 0 };
+        let Some(Contents::Leaf(pairs)) = trie.contents() else { return 0 };
         find_payee(pairs, payee).map_or(0, |index| decode_pair(&pairs[index]).1)
     }
 
     /// Calls `visit` with every payee and its total, in no particular order.
     pub fn visit_pairs(&self, visit: &mut impl FnMut(Pair)) {
-        match &self.node {
-            Node::Empty => {}
-            Node::Leaf(pairs) => pairs.iter().map(decode_pair).for_each(visit),
-            Node::Branch(children) => children.iter().for_each(|child| child.visit_pairs(visit)),
+        match self.contents() {
+            None => {}
+            Some(Contents::Leaf(pairs)) => pairs.iter().map(decode_pair).for_each(visit),
+            Some(Contents::Branch(children)) => {
+                children.iter().for_each(|child| child.visit_pairs(visit))
+            }
         }
     }
 
@@ -83,16 +104,18 @@ impl TotalsTrie {
     }
 
     fn update_subtree(&self, changes: &[Pair], depth: u32) -> Self {
-        let mut pairs: Arc<[EncodedPair]> = match &self.node {
+        let mut pairs = match self.contents() {
             _ if changes.is_empty() => return self.clone(),
-            Node::Branch(children) => return Self::create_branch(children, changes, depth),
-            Node::Leaf(pairs) => Arc::from(&pairs[..]),
-            Node::Empty => Arc::from([]),
+            Some(Contents::Branch(children)) => {
+                return Self::create_branch(children, changes, depth);
+            }
+            Some(Contents::Leaf(pairs)) => pairs.clone(),
+            None => Box::default(),
         };
-        let (old_pairs, mut all_pairs) = (Arc::make_mut(&mut pairs), Vec::new());
+        let mut all_pairs = Vec::new();
         for &change in changes {
-            match find_payee(old_pairs, change.0) {
-                Some(index) => old_pairs[index] = encode_pair(change),
+            match find_payee(&pairs, change.0) {
+                Some(index) => pairs[index] = encode_pair(change),
                 None => all_pairs.push(change),
             }
         }
@@ -105,8 +128,7 @@ impl TotalsTrie {
             all_pairs.sort_unstable();
             pairs = all_pairs.into_iter().map(encode_pair).collect();
         }
-        let value = (pairs.len() as u32, UnprefixedBytes(pairs.as_flattened()));
-        Self { root: Digest::compute(Domain::TotalsLeaf, &value), node: Node::Leaf(pairs) }
+        Self::from_contents(Contents::Leaf(pairs))
     }
 
     fn create_branch(old_children: &[Self; 4], mut changes: &[Pair], depth: u32) -> Self {
@@ -116,8 +138,7 @@ impl TotalsTrie {
             changes = later_changes;
             old_children[index].update_subtree(own_changes, depth + 1)
         });
-        let root = Digest::compute(Domain::TotalsBranch, &children.each_ref().map(Self::root));
-        Self { root, node: Node::Branch(Arc::new(children)) }
+        Self::from_contents(Contents::Branch(children))
     }
 }
 

@@ -38,7 +38,13 @@ fn random_chains_match_a_model_of_totals_and_ancestors() {
                     let compact: CompactBatch =
                         decode(&encode(&CompactBatch::new(&batch))).unwrap();
                     assert_eq!(compact.expand(&chain.0), batch, "seed {seed}");
-                    chain.append_batch(&batch)
+                    let bytes = encode(&StoredBatch::new(&batch));
+                    // A peer cannot supply trusted roots.
+                    assert_eq!(decode::<CompactBatch>(&bytes).is_ok(), rows.len() < 4);
+                    let stored =
+                        decode::<StoredBatch>(&bytes).unwrap().expand_after(&chain.get_tip());
+                    assert_eq!(stored, batch, "seed {seed}");
+                    chain.append_batch(&stored)
                 }
             };
             has_session = header.session.is_some();

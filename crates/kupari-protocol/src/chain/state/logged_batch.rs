@@ -4,16 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Batch, CompactBatch};
+use kupari_types::{Batch, StoredBatch};
 
 use crate::state::MemberState;
 
 /// A batch that extends its payer's locked chain at this point of the log. Its encoding is always compact.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost followers an allocation per batch")]
 pub(crate) enum LoggedBatch {
     /// On the leader that created the record.
     Whole(Arc<Batch>),
-    Compact(CompactBatch),
+    Compact(StoredBatch),
 }
 
 impl LoggedBatch {
@@ -30,7 +31,7 @@ impl LoggedBatch {
 impl BorshSerialize for LoggedBatch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
-            Self::Whole(batch) => CompactBatch::new(batch).serialize(writer),
+            Self::Whole(batch) => StoredBatch::new(batch).serialize(writer),
             Self::Compact(compact) => compact.serialize(writer),
         }
     }
@@ -38,6 +39,6 @@ impl BorshSerialize for LoggedBatch {
 
 impl BorshDeserialize for LoggedBatch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        CompactBatch::deserialize_reader(reader).map(Self::Compact)
+        StoredBatch::deserialize_reader(reader).map(Self::Compact)
     }
 }
