@@ -71,4 +71,25 @@ That holds for one row. But each further row costs a leaf of the trie, a leaf of
 Buffering the hash input, storing trie leaves as they are hashed, and looking each total up once gained 7% together. SHA-256 compression is now about half of the time.
 Hashing two nodes at once would need unsafe code. Several rows per leaf of `rows_root` would show a payee its neighbours' rows.
 
-The peaks also make the largest checkpoint of 300 members 1.55 MB instead of 1.24 MB, so spam can delay one by 13 blocks instead of 10.
+## A follower's cost
+
+The first measurement left out followers, which was a mistake: in format 2 they took the digest of the totals from the log, but now they derived every root again.
+A benchmark of 750 nodes on one machine showed a regression, and most of those nodes follow.
+
+The trie now computes its digests on first use, and the log has `rows_root` and `totals_root` for a batch of four or more rows. Only a node's own log may supply them.
+The example gained a follower, and ran on a machine with a load of about 200. The times are medians of five to seven runs, and the slowest were up to 28% higher.
+
+| Payments/s | Follower µs: format 2 | Deriving all | With stored roots | Log bytes: format 2 | Deriving all | With stored roots |
+|---|---|---|---|---|---|---|
+| 600 | 36 | 128 | 131 | 5,207 | 4,159 | 4,317 |
+| 6,000 | 152 | 680 | 599 | 24,072 | 19,549 | 21,451 |
+| 60,000 | 420 | 2,768 | 1,234 | 60,098 | 48,001 | 63,229 |
+| 250,000 | 946 | 5,396 | 1,625 | 124,565 | 79,367 | 99,165 |
+| 1,000,000 | 2,912 | 10,681 | 2,741 | 377,872 | 146,891 | 166,691 |
+
+In those runs, a leader at 6,000/s took 659 µs in format 2, 806 µs before this change and 873 µs after it. The last two ranges overlap, and at higher rates they differ by 3% at most.
+**A follower at 6,000/s still costs four times as much as in format 2, or 0.45% of a core more.** Storing all three roots of every batch should remove much of that, for about 45% more log bytes than format 2. That was not measured.
+
+## Checkpoints
+
+The peaks make the largest checkpoint of 300 members 1.55 MB instead of 1.24 MB, so spam can delay one by 13 blocks instead of 10.
