@@ -43,6 +43,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A leader that is resumed from a memory snapshot](decisions/memory-snapshots.md)
 - [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)
 - [Owner keys, and the freeze of a stolen node key](decisions/owner-keys.md)
+- [A payer signs a window of headers](decisions/payer-window.md)
 - [Payment files that pay right or not at all](decisions/payment-files.md)
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)

@@ -1,6 +1,6 @@
 """After a failover, a later `high` payment takes the reserved funds of rent, if an earlier `low` payment is queued.
 
-Three payments arrive while a batch is pending, so one scan sees them all and reserves the balance for rent.
+Three payments arrive while a batch is late, so one scan sees them all and reserves the balance for rent.
 The ledger is paused, so the funds check takes 5 s. `--control` kills a follower instead of the leader.
 """
 
@@ -24,7 +24,10 @@ def reproduce_bug():
             options = {"priority": priority, "on_insufficient_funds": policy}
             response = node.submit_payment(payment_id, "member-1", amount, **options)
             require_value(response.status == 202, f"{payment_id} is accepted")
-            time.sleep(0.05)
+            if payment_id == "pending":
+                # Until its batch is late, the payer would batch each further payment by itself.
+                is_stalled = wait_until(lambda: "a quorum" in str(leader.get_status().get("waiting_on")), 20)
+                require_value(is_stalled, "the batch is late")
         for absent_node in absent_nodes:
             absent_node.resume()
         require_value(wait_until(lambda: node.get_payment_status("pending") in PAID_STATUSES, 20), "the batch is saved")
