@@ -26,6 +26,7 @@ mod forwarding;
 mod handshake;
 mod hello;
 mod identity;
+mod leader_hints;
 mod lifecycle;
 mod limits;
 mod link;
@@ -68,6 +69,7 @@ use self::forwarding::{Forwarding, is_envelope};
 use self::handshake::{Connection, Handshaker, Policy};
 pub use self::hello::WIRE_VERSION;
 pub use self::identity::DuplicateNodeError;
+use self::leader_hints::LeaderHints;
 use self::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
 use self::link::{Link, LinkGroup, LinkId, LinkReport, decode_role};
 use self::overload::OverloadMeter;
@@ -129,6 +131,7 @@ pub struct Transport {
     siblings: LinkGroup,
     peers: LinkGroup,
     forwarding: Forwarding,
+    leader_hints: LeaderHints,
     ticks: Interval,
     /// Polled only while repair waits for a grant.
     grant_ticks: Interval,
@@ -199,6 +202,7 @@ impl Transport {
             siblings: LinkGroup::new(&SIBLING_LIMITS, None, sibling_scheduler),
             peers: LinkGroup::new(&PEER_LIMITS, Some(peer_budget), peer_scheduler),
             forwarding,
+            leader_hints: LeaderHints::default(),
             ticks,
             grant_ticks,
             overload: OverloadMeter::new(Instant::now()),
@@ -407,6 +411,7 @@ impl Transport {
             Endpoint::Peer(peer) if is_envelope(&message.bytes) => {
                 self.handle_envelope(peer, &message.bytes)
             }
+            Endpoint::Sibling(_) if self.leader_hints.handle_message(&message.bytes) => None,
             _ => Some(Event::Message { from, bytes: message.bytes }),
         }
     }

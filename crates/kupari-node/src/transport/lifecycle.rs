@@ -9,6 +9,7 @@ use tracing::{debug, info};
 
 use super::endpoint::EndpointState;
 use super::handshake::Connection;
+use super::leader_hints::LeaderHints;
 use super::link::LinkId;
 use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
 
@@ -34,6 +35,7 @@ impl Transport {
                 self.siblings.open_link(self.next_link_id, connection, process);
             self.sibling_drivers.push(Box::pin(driver));
             link.may_send = true;
+            self.leader_hints.is_unsent = true;
             link
         } else {
             debug!(?remote, "peer connected");
@@ -67,13 +69,16 @@ impl Transport {
         let (previous_id, previous_count) = (get_sending_id(state), state.links.len());
         update(state);
         let sending_id = get_sending_id(state);
+        if let (Endpoint::Peer(_), Some(link)) = (endpoint, state.get_sending_link()) {
+            self.leader_hints.set_leader(link.remote);
+        }
         if sending_id != previous_id {
             self.link_events
                 .push_back(Event::Link { endpoint, is_connected: sending_id.is_some() });
         }
         if sending_id.is_none() && (previous_id.is_some() || state.links.len() < previous_count) {
             let delay = state.take_redial_delay();
-            self.restart_dialers(endpoint, delay);
+            self.restart_dialers(endpoint, |_, _| delay);
         }
     }
 
@@ -83,6 +88,7 @@ impl Transport {
             (0..TICKS_PER_WAKEUP).for_each(|_| self.close_dead_links());
         }
         self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
+        self.send_leader_hints();
         if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
             self.apply_policy();
         }
@@ -125,12 +131,19 @@ impl Transport {
         let peers =
             handshaker.membership.registry.accounts().filter(|&member| member != local.member);
         for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
-            self.restart_dialers(endpoint, Duration::ZERO);
+            self.restart_dialers(endpoint, |hints, remote| match endpoint {
+                Endpoint::Peer(_) => hints.get_dial_delay(remote),
+                Endpoint::Sibling(_) => Duration::ZERO,
+            });
         }
     }
 
-    /// If `endpoint` has no link that sends, dials its other admitted nodes after `delay`.
-    fn restart_dialers(&mut self, endpoint: Endpoint, delay: Duration) {
+    /// If `endpoint` has no link that sends, dials its other admitted nodes, each after its delay.
+    fn restart_dialers(
+        &mut self,
+        endpoint: Endpoint,
+        get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
+    ) {
         let limits = endpoint.get_limits();
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         if state.get_sending_link().is_some() {
@@ -145,11 +158,11 @@ impl Transport {
             Endpoint::Peer(_) => state.links.iter().all(|link| link.remote != remote),
             Endpoint::Sibling(replica) => remote.replica == replica,
         };
-        let start = Instant::now() + delay;
         state.dialers = std::iter::zip(0.., &self.addresses[member.index()])
             .map(|(replica, address)| (NodeId { member, replica }, address))
             .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
             .map(|(remote, address)| {
+                let start = Instant::now() + get_delay(&self.leader_hints, remote);
                 (remote, self.connector.spawn_dialer(remote, address.clone(), start))
             })
             .collect();

@@ -22,10 +22,10 @@ use super::writer::{SharedScheduler, write_frames};
 
 /// The memory that a queued message occupies besides its bytes.
 const QUEUED_MESSAGE_OVERHEAD_BYTES: usize = 256;
-/// The first byte of the transport's own message, which says whether its sender leads. No message
-/// between members starts with it.
-const ROLE_TAG: u8 = 0xff;
-const ROLE_TRAFFIC: Traffic =
+/// The first byte of the transport's own message, which tells a peer whether its sender leads, and a
+/// sibling who leads the other members. No message of the protocol starts with it.
+pub(super) const ROLE_TAG: u8 = 0xff;
+pub(super) const ROLE_TRAFFIC: Traffic =
     Traffic { name: "role", class: Class::Control, lifetime_ms: u64::MAX };
 
 /// Returns whether the sender leads, if `message` is from [`Link::announce_role`].

@@ -70,6 +70,12 @@ impl Aggregation {
                     return Ok(Some(AggregationEvent::BundleRequested(bundle)));
                 }
             }
+            AggregationMessage::Echo(nonce) => {
+                step.send(from, AggregationMessage::EchoReply(nonce))
+            }
+            AggregationMessage::EchoReply(nonce) => {
+                self.relay.burst_meter.handle_reply(step.now_ms(), from, nonce);
+            }
             AggregationMessage::MissingShards { digest, mask } => {
                 self.relay.handle_missing_shards(step.now_ms(), from, &digest, mask);
             }

@@ -79,6 +79,10 @@ define_tagged_enum! {
         } = 23,
         /// Answers a `LinkReport`.
         LinkReportAck(u64) = 24,
+        /// Follows a relay's task, and asks for an `EchoReply` with this value.
+        Echo(u64) = 80,
+        /// Answers an `Echo`.
+        EchoReply(u64) = 81,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
             /// The root of the bundle.
@@ -121,6 +125,8 @@ impl MessageLimits for AggregationMessage {
             Self::BundleNotice(..) => ("bundle_notice", Bundles, ROUND_LIFETIME_MS),
             Self::Reduce { .. } => ("reduce", Bundles, ROUND_LIFETIME_MS),
             Self::Shard(_) => ("shard", Bundles, ROUND_LIFETIME_MS),
+            Self::Echo(_) => ("echo", Bundles, ROUND_LIFETIME_MS),
+            Self::EchoReply(_) => ("echo_reply", Control, ROUND_LIFETIME_MS),
             Self::Certificate { .. } => ("certificate", Bundles, LIFETIME_MS),
             Self::CollectedCertificate { .. } => {
                 ("collected_certificate", Bundles, ROUND_LIFETIME_MS)
@@ -166,6 +172,8 @@ impl MessageLimits for AggregationMessage {
             // One is kept per sender and round.
             Self::Defer { .. } => (0, Linear),
             Self::FetchBundle(_) => (0, Paced),
+            // An answer is as long as its request.
+            Self::Echo(_) | Self::EchoReply(_) => (0, Linear),
             // Each replaces the sender's previous one.
             Self::LinkReport { .. } => (list_bytes, Linear),
             Self::LinkReportAck(_) | Self::Collectors(_) | Self::Queued { .. } => (0, Linear),

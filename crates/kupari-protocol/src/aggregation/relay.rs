@@ -15,6 +15,7 @@
 //! of its recipients.
 
 mod announced;
+mod burst;
 mod byte_rate;
 mod early_shards;
 mod groups;
@@ -31,6 +32,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, Certificate, Digest, MemberSet, RateLimit};
 
 use self::announced::Announced;
+use self::burst::BurstMeter;
 use self::byte_rate::ByteRate;
 use self::early_shards::EarlyShards;
 use self::groups::Group;
@@ -53,7 +55,8 @@ use crate::step::invalid::InvalidData;
 const MAX_AWAITED_COUNT: usize = 32;
 /// The same for another aggregator. Also the memory for any one, in bundles of the largest size.
 const MIN_AWAITED_COUNT: usize = 3;
-const MAX_SERVED_COUNT: usize = 4;
+/// An aggregator has up to eight bundles in flight, and a request may follow the certificate.
+const MAX_SERVED_COUNT: usize = 16;
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
@@ -69,6 +72,7 @@ const UNEXPECTED_WORK_DIVISOR: u64 = 8;
 struct Served {
     digest: Digest,
     bundle: Arc<Bundle>,
+    byte_count: usize,
     requesters: MemberSet,
     /// Empty unless this member is the aggregator.
     groups: Arc<[Group]>,
@@ -85,6 +89,7 @@ pub(crate) struct Relay {
     decoded_ms: u64,
     routes: Routes,
     pub shard_rate: ByteRate,
+    pub burst_meter: BurstMeter,
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
     /// In bytes, by expected aggregator. The others share one.
@@ -136,12 +141,15 @@ impl Relay {
         groups: Arc<[Group]>,
     ) {
         self.served.retain(|served| served.digest != digest);
-        if self.served.len() == MAX_SERVED_COUNT {
+        while self.served.len() == MAX_SERVED_COUNT
+            || self.served.iter().map(|served| served.byte_count).sum::<usize>()
+                > MIN_AWAITED_COUNT * MAX_BUNDLE_BYTES
+        {
             self.served.pop_front();
         }
         let until_ms = step.now_ms() + BUNDLE_LIFETIME_MS;
-        let requesters = MemberSet::default();
-        self.served.push_back(Served { digest, bundle, requesters, groups, until_ms });
+        let (requesters, byte_count) = (MemberSet::default(), bundle.estimate_size());
+        self.served.push_back(Served { digest, bundle, byte_count, requesters, groups, until_ms });
     }
 
     /// Returns the bundle to send to `from`, unless it has asked before.

@@ -52,13 +52,13 @@ pub(crate) struct RepairSources<'a> {
     /// The nearest ones. Empty only if `all` is.
     pub near: Vec<AccountId>,
     pub all: Vec<AccountId>,
-    min_distances: &'a [[Option<Distance>; 2]],
+    topology: &'a Topology,
 }
 
 impl RepairSources<'_> {
     /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
     pub fn get_base_round_trip_ms(&self, peer: AccountId) -> u32 {
-        self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
+        self.topology.get_base_round_trip_ms(peer)
     }
 
     /// Returns the peers that are not near, or all if there is none.
@@ -96,6 +96,11 @@ impl Topology {
         self.distances[peer.index()] = distance;
         let [current, _] = &mut self.min_distances[peer.index()];
         *current = Some(distance.min(current.unwrap_or(distance)));
+    }
+
+    /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
+    pub fn get_base_round_trip_ms(&self, peer: AccountId) -> u32 {
+        self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
     }
 
     /// Starts a new period of minimum round trips if one is due, so that a longer route is learned.
@@ -183,7 +188,7 @@ impl Topology {
         if near.iter().any(|&peer| self.has_spare_bandwidth(peer)) {
             near.retain(|&peer| self.has_spare_bandwidth(peer));
         }
-        RepairSources { near, all: reachable_peers, min_distances: &self.min_distances }
+        RepairSources { near, all: reachable_peers, topology: self }
     }
 }
 

@@ -29,6 +29,7 @@ impl Leader {
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_count() - 1,
             is_overloaded: requests.is_overloaded(),
+            is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms()),
             is_turn_near: self
                 .aggregation
                 .ranking

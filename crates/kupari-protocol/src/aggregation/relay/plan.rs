@@ -17,6 +17,8 @@ pub(super) struct Plan {
     pub group_size: usize,
     /// At least twice the best number of groups, so that small regions get their own.
     pub max_group_count: usize,
+    /// Whether a shard needs no extra round trip on an idle connection.
+    pub has_small_shards: bool,
 }
 
 impl Plan {
@@ -30,12 +32,14 @@ impl Plan {
         let total_count = data_count + data_count.min(data_count / 2 + 4);
         let group_count = (member_count / total_count).isqrt().max(1);
         let max_group_count = (2 * group_count).max(AFFORDABLE_SHARD_COUNT / total_count);
+        let has_small_shards = payload_bytes <= data_count * TARGET_SHARD_BYTES;
         let (data_count, total_count) = (data_count as u8, total_count as u8);
         Self {
             data_count,
             total_count,
             group_size: member_count.div_ceil(group_count),
             max_group_count,
+            has_small_shards,
         }
     }
 }

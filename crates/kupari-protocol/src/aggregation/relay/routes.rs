@@ -9,24 +9,20 @@ use super::plan::Plan;
 use crate::aggregation::topology::{DISTANCE_TOLERANCE_MS, Topology};
 use crate::message::LinkQuality;
 
-/// All aggregators prefer the same relays for this long: a link that has carried no shard needs
+/// All aggregators rank the relays alike for this long: a link that has carried no large shard needs
 /// several round trips to open its TCP window.
 const RELAY_PERIOD_MS: u64 = 300_000;
-/// The groups follow new distances within this time.
-const GROUPS_LIFETIME_MS: u64 = 1_000;
+/// The share of the ranking, in thousandths, by which each bundle rotates it. Multiples of the golden
+/// ratio are spread evenly over any number of bundles.
+const ROTATION_PER_MILLE: usize = 382;
 /// Longer than a turn as aggregator.
 const COMPLAINT_LIFETIME_MS: u64 = 20_000;
 
-struct CachedGroups {
-    groups: Arc<[Group]>,
-    plan: Plan,
-    recipients: Vec<AccountId>,
-    until_ms: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Routes {
-    cached: Option<CachedGroups>,
+    /// The result of [`rank_relays`], and its period.
+    ranking: Option<(u64, Vec<AccountId>)>,
+    rotation_per_mille: usize,
     /// By recipient: the relays whose shards it has missed. Only this aggregator acts on that, so
     /// another one cannot discredit a relay by giving it no shard. Empty without complaints.
     failed_relays: Vec<MemberSet>,
@@ -45,7 +41,10 @@ pub fn rank_relays(membership: &Membership, unix_ms: u64) -> Vec<AccountId> {
 
 impl Routes {
     /// Returns the groups for a bundle of `plan`. There are none if `reachable_peers` are too few.
-    pub fn get_groups(
+    ///
+    /// A relay sends many times what it receives, so each bundle has other relays. With the same ones,
+    /// a site would carry only as much as the uplinks of a few of its members.
+    pub fn select_groups(
         &mut self,
         now: Time,
         membership: &Membership,
@@ -54,40 +53,37 @@ impl Routes {
         reachable_peers: Vec<AccountId>,
     ) -> Arc<[Group]> {
         let omitted = list_omitted_peers(membership, topology, &reachable_peers);
-        let mut recipients = reachable_peers;
-        recipients.retain(|&peer| !omitted.contains(peer));
-        if let Some(cached) = &self.cached
-            && now.monotonic_ms < cached.until_ms
-            && (&cached.plan, &cached.recipients) == (&plan, &recipients)
-        {
-            return cached.groups.clone();
-        }
+        let recipients: MemberSet =
+            reachable_peers.into_iter().filter(|&peer| !omitted.contains(peer)).collect();
         if now.monotonic_ms >= self.complaints_until_ms {
             self.failed_relays.clear();
         }
-        let mut ranked = rank_relays(membership, now.unix_ms);
-        ranked.retain(|member| recipients.contains(member));
+        let period = now.unix_ms / RELAY_PERIOD_MS;
+        self.ranking.take_if(|(ranked_period, ranking)| {
+            *ranked_period != period || ranking.len() != membership.committee.member_count()
+        });
+        let create_ranking = || (period, rank_relays(membership, now.unix_ms));
+        let mut ranked = self.ranking.get_or_insert_with(create_ranking).1.clone();
+        ranked.retain(|&member| recipients.contains(member));
+        if plan.has_small_shards {
+            self.rotation_per_mille = (self.rotation_per_mille + ROTATION_PER_MILLE) % 1_000;
+            let offset = ranked.len() * self.rotation_per_mille / 1_000;
+            ranked.rotate_left(offset);
+        }
         ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
         let get_distance_ms = |member: AccountId, relay: AccountId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
         };
-        let groups: Arc<[Group]> = form_groups(&plan, &ranked, get_distance_ms).into();
-        let sizes: Vec<usize> = groups.iter().map(|group| group.recipients.len()).collect();
-        tracing::debug!(?sizes, "formed the relay groups");
-        let until_ms = now.monotonic_ms + GROUPS_LIFETIME_MS;
-        self.cached = Some(CachedGroups { groups: groups.clone(), plan, recipients, until_ms });
-        groups
+        form_groups(&plan, &ranked, get_distance_ms).into()
     }
 
     /// Gives `member` its nearest relays again. After congestion, relays from further away would keep
     /// the long link full.
     pub fn withdraw_complaints(&mut self, member: AccountId) {
-        if let Some(relays) =
-            self.failed_relays.get_mut(member.index()).filter(|relays| !relays.is_empty())
-        {
-            (*relays, self.cached) = Default::default();
+        if let Some(relays) = self.failed_relays.get_mut(member.index()) {
+            *relays = MemberSet::default();
         }
     }
 
@@ -109,9 +105,8 @@ impl Routes {
         let length = self.failed_relays.len().max(member.index() + 1);
         self.failed_relays.resize(length, MemberSet::default());
         for (index, &relay) in group.relays.iter().enumerate() {
-            let is_missing = missing_mask >> index & 1 == 1 && relay != member;
-            if is_missing && self.failed_relays[member.index()].insert(relay) {
-                self.cached = None;
+            if missing_mask >> index & 1 == 1 && relay != member {
+                self.failed_relays[member.index()].insert(relay);
             }
         }
     }

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use rand::RngExt;
+
 use super::Relay;
 use super::announced::encode_payload;
+use super::burst::ECHO_COUNT;
 use super::groups::Group;
 use super::plan::Plan;
 use super::routes::{count_remote_recipients, list_omitted_peers};
@@ -15,6 +18,8 @@ use crate::step::Step;
 
 /// Toward `max_direct_bytes`, a copy that a relay would keep off a long link counts as this many.
 const REMOTE_COPY_WEIGHT: usize = 8;
+/// A notice with the headers of its packet.
+const NOTICE_WIRE_BYTES: usize = 190;
 
 impl Relay {
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
@@ -63,7 +68,7 @@ impl Relay {
         let payload = encode_payload(bundle);
         let plan = Plan::new(step.membership.registry.account_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
-        let groups = self.routes.get_groups(step.now, &step.membership, topology, plan, peers);
+        let groups = self.routes.select_groups(step.now, &step.membership, topology, plan, peers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);
         if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
             return None;
@@ -87,6 +92,10 @@ impl Relay {
             Some(task) => (task.shards[0].proof.leaf_index, false),
             None => (last_data_index, true),
         });
+        let relays = tasks.iter().filter_map(|(member, task)| task.as_ref().and(Some(*member)));
+        let last_relays = Vec::from_iter(relays.rev().take(ECHO_COUNT));
+        let burst_bytes =
+            groups.len() * shards.len() * shards[0].bytes.len() + tasks.len() * NOTICE_WIRE_BYTES;
         for (member, task) in tasks {
             let message = match member == step.member {
                 true => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
@@ -95,6 +104,10 @@ impl Relay {
                 }
             };
             step.send(member, message);
+        }
+        let nonce = step.rng.random();
+        if self.burst_meter.start_test(step.now_ms(), topology, &last_relays, burst_bytes, nonce) {
+            last_relays.iter().for_each(|&relay| step.send(relay, AggregationMessage::Echo(nonce)));
         }
         self.serve_bundle(step, digest, bundle.clone(), groups);
         Some(())

@@ -26,6 +26,8 @@ const MAX_REPORT_BURST: u64 = 5;
 /// The time for which a member must seem distant, so that the others' reports have followed a change
 /// that affects them all.
 const DISTANT_CONFIRMATION_MS: u64 = 2_000;
+/// What a report has on the wire besides one byte per member.
+const REPORT_OVERHEAD_BYTES: usize = 130;
 const DISTANT_MARGIN_MS: u32 = 20;
 /// At 300 members, a link of under 15 Mbit/s adds this much to the median acknowledgement.
 const LOW_BANDWIDTH_MARGIN_MS: u32 = 35;
@@ -43,6 +45,8 @@ struct BandwidthTest {
 pub(crate) struct LocalConditions {
     pub connected_peer_count: usize,
     pub is_overloaded: bool,
+    /// Whether its uplink has delayed the shards of its own bundles.
+    pub is_uplink_slow: bool,
     pub is_turn_near: bool,
 }
 
@@ -73,6 +77,19 @@ fn have_distances_changed(published: &[Distance], measured: &[Distance]) -> bool
         longer_ms > shorter_ms * 5 / 4 + DISTANCE_TOLERANCE_MS
     });
     changed.count() > measured.len() / 20
+}
+
+impl Topology {
+    /// Returns how long the median member takes to send `byte_count`, by the bandwidth tests.
+    pub fn estimate_typical_send_ms(&self, byte_count: usize) -> u64 {
+        let reports = self.reports.iter().flatten();
+        let delay_ms =
+            compute_median(reports.map(|stored| stored.report.broadcast_delay_ms.into()).collect());
+        // The median acknowledgement waits for half of the broadcast.
+        let member_count = self.reports.len();
+        let tested_bytes = member_count * (member_count + REPORT_OVERHEAD_BYTES) / 2;
+        u64::from(delay_ms) * byte_count as u64 / tested_bytes as u64
+    }
 }
 
 impl LinkReporter {
@@ -128,7 +145,7 @@ impl LinkReporter {
         );
         let quality = if conditions.is_overloaded {
             LinkQuality::Overloaded
-        } else if is_latest_slow && is_previous_slow {
+        } else if is_latest_slow && is_previous_slow || conditions.is_uplink_slow {
             LinkQuality::LowBandwidth
         } else if is_distant {
             LinkQuality::Distant
@@ -157,7 +174,9 @@ impl LinkReporter {
             // `interval_ms` limits these.
             false => (&mut self.quality_limit, 0),
         };
-        if !is_due || self.test.is_some() || limit.get_ready_ms() > now_ms {
+        // Every payment waits for an aggregator's report of a slow uplink.
+        let awaits_test = self.test.is_some() && !(is_new_quality && conditions.is_uplink_slow);
+        if !is_due || awaits_test || limit.get_ready_ms() > now_ms {
             return None;
         }
         limit.charge_units(now_ms, cost_s);

@@ -1,0 +1,85 @@
+//! Tells a leader's siblings which node leads each other member.
+//!
+//! A follower has no peer links. Without hints it would dial every node of every member when it takes
+//! over, and most of those connections would be refused and delay the others.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kupari_types::ledger::ReplicaId;
+
+use super::link::{ROLE_TAG, ROLE_TRAFFIC};
+use super::{Endpoint, NodeId, Transport};
+
+/// How much later than a member's presumed leader its other nodes are dialed.
+const UNHINTED_DIAL_DELAY: Duration = Duration::from_millis(600);
+const UNKNOWN_REPLICA: ReplicaId = ReplicaId::MAX;
+
+#[derive(Default)]
+pub(super) struct LeaderHints {
+    /// By member.
+    replicas: Vec<ReplicaId>,
+    /// Whether a sibling may lack the latest hints.
+    pub is_unsent: bool,
+}
+
+impl LeaderHints {
+    /// Records that `leader` leads its member.
+    pub fn set_leader(&mut self, leader: NodeId) {
+        let index = leader.member.index();
+        self.replicas.resize(self.replicas.len().max(index + 1), UNKNOWN_REPLICA);
+        self.is_unsent |=
+            std::mem::replace(&mut self.replicas[index], leader.replica) != leader.replica;
+    }
+
+    /// Adopts the hints in a sibling's `message`, and returns whether it is such a message.
+    pub fn handle_message(&mut self, message: &[u8]) -> bool {
+        let [ROLE_TAG, replicas @ ..] = message else { return false };
+        self.replicas = replicas.to_vec();
+        true
+    }
+
+    /// Returns how long a node that has just begun to lead or stand by waits before it dials `remote`.
+    pub fn get_dial_delay(&self, remote: NodeId) -> Duration {
+        match self.replicas.get(remote.member.index()) {
+            Some(&replica) if replica != UNKNOWN_REPLICA && replica != remote.replica => {
+                UNHINTED_DIAL_DELAY
+            }
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+impl Transport {
+    /// Sends a leader's hints to its siblings, if they have changed.
+    pub(super) fn send_leader_hints(&mut self) {
+        let handshaker = self.connector.handshaker.clone();
+        if handshaker.lock_policy().is_leading
+            && !self.leader_hints.replicas.is_empty()
+            && std::mem::take(&mut self.leader_hints.is_unsent)
+        {
+            let message = Bytes::from([&[ROLE_TAG], &self.leader_hints.replicas[..]].concat());
+            for replica in 0..handshaker.replica_count {
+                self.send_message(Endpoint::Sibling(replica), ROLE_TRAFFIC, message.clone());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::AccountId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_other_nodes_of_a_member_with_a_known_leader_are_dialed_late() {
+        let mut hints = LeaderHints::default();
+        assert!(!hints.handle_message(&[0, 1]));
+        assert!(hints.handle_message(&[ROLE_TAG, UNKNOWN_REPLICA, 1]));
+        let delays = [(0, 0), (0, 1), (1, 0), (1, 1), (2, 0)].map(|(member, replica)| {
+            hints.get_dial_delay(NodeId { member: AccountId(member), replica })
+        });
+        assert_eq!(delays.map(|delay| delay.is_zero()), [true, true, false, true, true]);
+    }
+}
