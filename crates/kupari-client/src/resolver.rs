@@ -17,7 +17,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a result counts as recent.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 
-/// By `HOST:PORT`. Only configured addresses are resolved, which bounds its size.
+/// By host, because each lookup costs a thread. Only configured addresses are resolved, which bounds its size.
 static LOOKUPS: Mutex<BTreeMap<String, watch::Sender<Lookup>>> = Mutex::new(BTreeMap::new());
 
 type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
@@ -40,25 +40,32 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(literal) = address.parse() {
         return Ok(vec![literal]);
     }
-    let mut lookup = start_lookup(address)?;
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) =
+        parts.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "invalid port"))?;
+    let mut lookup = start_lookup(host)?;
     let is_finished = |lookup: &Lookup| !lookup.is_running;
     drop(tokio::time::timeout(REFRESH_TIMEOUT, lookup.wait_for(is_finished)).await);
     let lookup = lookup.wait_for(|lookup| is_finished(lookup) || lookup.has_recent_addresses());
     match &lookup.await.map_err(io::Error::other)?.result {
-        Some((Ok(addresses), _)) => Ok(addresses.clone()),
+        Some((Ok(addresses), _)) => {
+            let mut addresses = addresses.clone();
+            addresses.iter_mut().for_each(|address| address.set_port(port));
+            Ok(addresses)
+        }
         Some((Err(error), _)) => Err(io::Error::new(error.kind(), error.clone())),
         None => Err(io::ErrorKind::Interrupted.into()),
     }
 }
 
-/// Starts a lookup of `address` unless one is running. Its thread does not delay the process's exit.
-fn start_lookup(address: &str) -> io::Result<watch::Receiver<Lookup>> {
+/// Starts a lookup of `host` unless one is running. Its thread does not delay the process's exit.
+fn start_lookup(host: &str) -> io::Result<watch::Receiver<Lookup>> {
     let mut lookups = LOOKUPS.lock().unwrap_or_else(PoisonError::into_inner);
-    let lookup = lookups.entry(address.to_owned()).or_default();
+    let lookup = lookups.entry(host.to_owned()).or_default();
     if !lookup.send_if_modified(|lookup| !std::mem::replace(&mut lookup.is_running, true)) {
         return Ok(lookup.subscribe());
     }
-    let (sender, address) = (lookup.clone(), address.to_owned());
+    let (sender, address) = (lookup.clone(), format!("{host}:0"));
     let thread = std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
         let result = address.to_socket_addrs().map(Vec::from_iter).map_err(Arc::new);
         sender.send_replace(Lookup { is_running: false, result: Some((result, Instant::now())) });
