@@ -108,6 +108,8 @@ pub struct Node<H> {
     witness: Witness,
     witness_caller: WitnessCaller,
     uplink: UplinkMonitor,
+    /// The latest measurements, so that a new leader catches up from a near peer.
+    round_trips_ms: Vec<(AccountId, u32)>,
     forwarder: Forwarder,
     watcher: Watcher,
     /// While there is no leader, the last index of the log and the state after it, for the watcher.
@@ -161,6 +163,7 @@ impl<H: HistoryStore> Node<H> {
             witness: Witness::new(rng.random(), siblings.collect()),
             witness_caller: WitnessCaller::new(membership.clone(), options.member, signer.clone()),
             uplink: UplinkMonitor::default(),
+            round_trips_ms: Vec::new(),
             forwarder: Forwarder::new(rng.random()),
             watcher: Watcher::new(membership.clone(), options.member, options.replica),
             leaderless_state: None,
@@ -273,6 +276,7 @@ impl<H: HistoryStore> Node<H> {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_round_trips(&round_trips_ms);
                 }
+                self.round_trips_ms = round_trips_ms;
             }
             Input::SiblingMessage { from, message } => {
                 self.handle_sibling_message(from, message)?
@@ -555,6 +559,7 @@ impl<H: HistoryStore> Node<H> {
         leader.set_session_tag(SessionTag::new(&self.options));
         leader.set_feed_stalls(self.feed_stalls.clone());
         leader.set_height_bound(self.height_poller.bound);
+        leader.set_round_trips(&self.round_trips_ms);
         if let Some(update) = &self.ledger_update {
             leader.handle_ledger_update(update, &self.ledger_clock);
         }

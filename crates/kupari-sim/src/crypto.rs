@@ -14,7 +14,7 @@ use kupari_types::crypto::{
 use kupari_types::{AccountId, Digest, MemberRecord, MemberSet};
 
 /// One use of a member's key.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum KeyUse {
     Sign(Digest),
     Endorse(Digest),

@@ -267,6 +267,16 @@ impl Simulation {
         }
         let mut key_uses = process.signer.take_key_uses();
         self.observe_claims(id.host, &effects, &mut key_uses);
+        for effect in &effects {
+            if let Effect::SendPeer { message: PeerMessage::Aggregation(message), .. } = effect
+                && let AggregationMessage::BundleNotice(notice, Some(_)) = message
+            {
+                // A notice needs no write.
+                let key_use =
+                    crate::crypto::KeyUse::Sign(notice.get_signed_message(&self.membership));
+                key_uses.retain(|used| *used != key_use);
+            }
+        }
         self.schedule_wake(id, delay_ms.min(u32::MAX.into()));
 
         // The checker must know a bundle before its endorsement, and that before any response.

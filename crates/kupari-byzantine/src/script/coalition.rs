@@ -184,8 +184,9 @@ pub fn create_relay_task(recipients: &[AccountId], shard_bytes: usize) -> Aggreg
     let tree = MerkleTree::new(vec![leaf, Digest(rand::random())]);
     let root = tree.root();
     let layout = ShardLayout { root, payload_bytes: 1_000, data_count: 1, total_count: 2 };
-    let notice = BundleNotice { root, digest: Digest(rand::random()), layout };
+    let notice = BundleNotice { root, digest: Digest(rand::random()), layout, sequence: 0 };
     let shards = vec![Shard { root, proof: tree.create_proof(0), bytes: bytes.into() }];
-    let task = RelayTask { shards, recipients: recipients.iter().copied().collect() };
+    let task =
+        RelayTask { shards, recipients: recipients.iter().copied().collect(), signature: None };
     AggregationMessage::BundleNotice(notice.into(), Some(task.into()))
 }

@@ -12,7 +12,7 @@ use super::link::{ROLE_TAG, ROLE_TRAFFIC};
 use super::{Endpoint, NodeId, Transport};
 
 /// How much later than a member's presumed leader its other nodes are dialed.
-const UNHINTED_DIAL_DELAY: Duration = Duration::from_millis(600);
+const UNHINTED_DIAL_DELAY: Duration = Duration::from_secs(1);
 const UNKNOWN_REPLICA: ReplicaId = ReplicaId::MAX;
 
 #[derive(Default)]

@@ -70,6 +70,15 @@ impl Aggregation {
                     return Ok(Some(AggregationEvent::BundleRequested(bundle)));
                 }
             }
+            AggregationMessage::RelayedNotice(signed) => {
+                self.relay.handle_relayed_notice(
+                    step,
+                    &self.pacemaker,
+                    &self.ranking,
+                    from,
+                    &signed,
+                );
+            }
             AggregationMessage::Echo(nonce) => {
                 step.send(from, AggregationMessage::EchoReply(nonce))
             }

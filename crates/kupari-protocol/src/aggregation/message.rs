@@ -17,11 +17,14 @@ use crate::formats::limits::{
 };
 use crate::message::{
     Bundle, BundleNotice, LinkReport, MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES,
-    Objection, RelayTask, Shard,
+    Objection, RelayTask, Shard, SignedNotice,
 };
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
 use crate::step::peers::BATCH_COST_US;
+
+/// A source whose backlog delays a copy for longer declines, because the requester has asked others.
+const COPY_LIFETIME_MS: u64 = 500;
 
 define_tagged_enum! {
     /// A message about bundles and their endorsements.
@@ -83,6 +86,8 @@ define_tagged_enum! {
         Echo(u64) = 80,
         /// Answers an `Echo`.
         EchoReply(u64) = 81,
+        /// A copy of a `BundleNotice` that may have been lost. Its sender is not trusted.
+        RelayedNotice(Arc<SignedNotice>) = 82,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
             /// The root of the bundle.
@@ -125,6 +130,7 @@ impl MessageLimits for AggregationMessage {
             Self::BundleNotice(..) => ("bundle_notice", Bundles, ROUND_LIFETIME_MS),
             Self::Reduce { .. } => ("reduce", Bundles, ROUND_LIFETIME_MS),
             Self::Shard(_) => ("shard", Bundles, ROUND_LIFETIME_MS),
+            Self::RelayedNotice(_) => ("relayed_notice", Bundles, ROUND_LIFETIME_MS),
             Self::Echo(_) => ("echo", Bundles, ROUND_LIFETIME_MS),
             Self::EchoReply(_) => ("echo_reply", Control, ROUND_LIFETIME_MS),
             Self::Certificate { .. } => ("certificate", Bundles, LIFETIME_MS),
@@ -140,7 +146,7 @@ impl MessageLimits for AggregationMessage {
             Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
             Self::LinkReport { .. } => ("link_report", Control, LIFETIME_MS),
             Self::LinkReportAck(_) => ("link_report_ack", Control, ROUND_LIFETIME_MS),
-            Self::RelayedBundle(_) => ("relayed_bundle", Repair, ROUND_LIFETIME_MS),
+            Self::RelayedBundle(_) => ("relayed_bundle", Repair, COPY_LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -172,6 +178,8 @@ impl MessageLimits for AggregationMessage {
             // One is kept per sender and round.
             Self::Defer { .. } => (0, Linear),
             Self::FetchBundle(_) => (0, Paced),
+            // Five signatures per second and sender are checked. A valid one counts as a `BundleNotice`.
+            Self::RelayedNotice(_) => (0, Paced),
             // An answer is as long as its request.
             Self::Echo(_) | Self::EchoReply(_) => (0, Linear),
             // Each replaces the sender's previous one.

@@ -8,7 +8,7 @@
 //!
 //! # Why a relay can only delay
 //!
-//! The notice comes over the aggregator's own authenticated link. It has the Merkle root of the
+//! The notice comes over the aggregator's own authenticated link, or with its signature. It has the Merkle root of the
 //! shards, and a digest of every byte of the bundle. A bundle is used only if it matches a notice,
 //! and then counts as the aggregator's message. So a relay cannot alter a bundle or get an
 //! aggregator banned, and is never blamed for what it forwards: `tasks` keeps that within the limits
@@ -19,6 +19,7 @@ mod burst;
 mod byte_rate;
 mod early_shards;
 mod groups;
+mod notices;
 mod plan;
 mod routes;
 mod sending;
@@ -31,21 +32,23 @@ use std::sync::Arc;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, Certificate, Digest, MemberSet, RateLimit};
 
-use self::announced::Announced;
+use self::announced::{Announced, RepairHints};
 use self::burst::BurstMeter;
 use self::byte_rate::ByteRate;
 use self::early_shards::EarlyShards;
 use self::groups::Group;
+use self::notices::NoticeFilter;
 use self::routes::Routes;
 pub use self::routes::rank_relays;
 use self::shards::{ReceivedShard, ShardCollector};
-use self::tasks::{ForwardingLimits, verify_task};
+use self::tasks::{ForwardingLimits, forward_task, verify_task};
 use super::ranking::Ranking;
 use crate::chain::fetch_queue::FetchQueue;
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, RelayTask, Shard, ShardLayout,
+    SignedNotice,
 };
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -85,6 +88,11 @@ pub(crate) struct Relay {
     awaited: Vec<Announced>,
     served: VecDeque<Served>,
     early_shards: EarlyShards,
+    notice_filter: NoticeFilter,
+    /// The sequence number of this member's latest notice.
+    sequence: Option<u64>,
+    /// The peer whose copy of a bundle last arrived before the shards, and until when it is asked again.
+    useful_source: Option<(AccountId, u64)>,
     /// When the last bundle of an expected aggregator was decoded.
     decoded_ms: u64,
     routes: Routes,
@@ -95,6 +103,8 @@ pub(crate) struct Relay {
     /// In bytes, by expected aggregator. The others share one.
     work_limits: BTreeMap<Option<AccountId>, RateLimit>,
     forwarding_limits: ForwardingLimits,
+    /// By payer: the highest batch that has repaid an aggregator's forwarding.
+    credited_indexes: BTreeMap<AccountId, u64>,
 }
 
 impl Relay {
@@ -126,9 +136,17 @@ impl Relay {
                 self.send_copies(step, &ranking.topology, bundle);
             }
         }
+        self.useful_source.take_if(|&mut (_, until_ms)| until_ms <= step.now_ms());
+        let useful_source = self.useful_source.map(|(source, _)| source);
+        let (decoded_ms, mut arriving) = (self.decoded_ms, MemberSet::default());
         self.awaited.retain_mut(|awaited| {
+            let awaits_earlier_bundle = arriving.contains(awaited.aggregator);
+            if awaited.is_arriving(step.now_ms()) {
+                arriving.insert(awaited.aggregator);
+            }
+            let hints = RepairHints { decoded_ms, useful_source, awaits_earlier_bundle };
             step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
-                && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, self.decoded_ms)
+                && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, hints)
         });
         self.served.retain(|served| step.now_ms() < served.until_ms);
     }
@@ -150,6 +168,22 @@ impl Relay {
         let until_ms = step.now_ms() + BUNDLE_LIFETIME_MS;
         let (requesters, byte_count) = (MemberSet::default(), bundle.estimate_size());
         self.served.push_back(Served { digest, bundle, byte_count, requesters, groups, until_ms });
+    }
+
+    /// Notes that a copy from `source` has replaced the shards of a bundle by another aggregator.
+    pub fn note_useful_source(&mut self, now_ms: u64, source: AccountId) {
+        self.useful_source = Some((source, now_ms + BUNDLE_LIFETIME_MS));
+    }
+
+    /// Credits `aggregator` with the batches of its certified `bundle` that no earlier one had.
+    pub fn note_certified(&mut self, aggregator: AccountId, bundle: &Bundle) {
+        let mut batches = bundle.batches.clone();
+        batches.retain(|batch| {
+            let (header, indexes) = (batch.header(), &mut self.credited_indexes);
+            let index = indexes.entry(header.payer).or_default();
+            std::mem::replace(index, header.index.max(*index)) < header.index
+        });
+        self.forwarding_limits.repay_bytes(aggregator, Bundle { batches }.estimate_size());
     }
 
     /// Returns the bundle to send to `from`, unless it has asked before.
@@ -187,47 +221,67 @@ impl Relay {
         let verify_shards = |task| verify_task(&step.membership, &notice.layout, task);
         let task_shards = task.as_deref().map(verify_shards).transpose()?.unwrap_or_default();
         let is_expected = ranking.is_expected(step, aggregator);
-        if is_expected {
-            let ShardLayout { payload_bytes, data_count, total_count, .. } = notice.layout;
-            let byte_count =
-                u64::from(payload_bytes) * u64::from(total_count) / u64::from(data_count);
-            self.shard_rate.add_bytes(step.now_ms(), byte_count);
-        }
         let limit_key = is_expected.then_some(aggregator);
-        let is_admitted = self.admit_work(step, limit_key, &notice.layout, task.as_deref());
-        let mut announced = Announced::new(
-            step,
-            pacemaker,
-            aggregator,
-            is_expected,
-            notice,
-            is_admitted.then_some(collector),
-        );
+        let is_new = self.notice_filter.admit_direct(aggregator, notice.sequence);
+        let is_admitted = (is_new || task.is_some())
+            && self.admit_work(step, limit_key, &notice.layout, task.as_deref());
         let is_selected = aggregator == ranking.select_aggregator(step);
         if let Some(task) = task.as_deref().filter(|_| is_admitted)
             && self.forwarding_limits.admit_task(step.now_ms(), limit_key, is_selected, task)
         {
-            for shard in &task.shards {
-                for member in task.recipients.iter() {
-                    if member != step.member && member != aggregator {
-                        step.send(member, AggregationMessage::Shard(shard.clone()));
-                    }
-                }
-            }
+            forward_task(step, aggregator, &notice, task);
         }
-        let mut is_decoded = false;
-        for shard in task_shards.iter().chain(self.early_shards.iter_current(step.now_ms())) {
-            is_decoded |= announced.add_shard(shard);
+        if is_new {
+            let collector = is_admitted.then_some(collector);
+            self.await_bundle(
+                step.now_ms(),
+                Announced::new(step, pacemaker, aggregator, is_expected, notice, collector),
+            );
         }
-        if is_decoded && is_expected {
-            self.decoded_ms = step.now_ms();
-        }
-        self.await_bundle(announced);
+        task_shards.iter().for_each(|shard| self.add_shard(step, shard));
         Ok(())
     }
 
+    /// Takes a notice that `relay` has forwarded. Nobody is blamed for an invalid one.
+    pub fn handle_relayed_notice(
+        &mut self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        relay: AccountId,
+        signed: &SignedNotice,
+    ) {
+        let (SignedNotice { aggregator, notice, .. }, now_ms) = (signed, step.now_ms());
+        if let Some(collector) = ShardCollector::new(&notice.layout)
+            && self.notice_filter.admit_relayed(now_ms, &step.membership, relay, signed)
+            && !step.peers.is_banned(*aggregator, now_ms)
+        {
+            let is_expected = ranking.is_expected(step, *aggregator);
+            let limit_key = is_expected.then_some(*aggregator);
+            let collector =
+                self.admit_work(step, limit_key, &notice.layout, None).then_some(collector);
+            let notice = Arc::new(notice.clone());
+            self.await_bundle(
+                now_ms,
+                Announced::new(step, pacemaker, *aggregator, is_expected, notice, collector),
+            );
+        }
+    }
+
     /// Adds `announced`, in place of an equal notice and of its aggregator's oldest ones.
-    fn await_bundle(&mut self, announced: Announced) {
+    fn await_bundle(&mut self, now_ms: u64, mut announced: Announced) {
+        let is_decoded =
+            self.early_shards.iter_current(now_ms).any(|shard| announced.add_shard(shard));
+        if announced.is_expected {
+            let ShardLayout { payload_bytes, data_count, total_count, .. } =
+                announced.notice.layout;
+            let byte_count =
+                u64::from(payload_bytes) * u64::from(total_count) / u64::from(data_count);
+            self.shard_rate.add_bytes(now_ms, byte_count);
+            if is_decoded {
+                self.decoded_ms = now_ms;
+            }
+        }
         let (aggregator, digest) = (announced.aggregator, announced.notice.digest);
         let max_count = if announced.is_expected { MAX_AWAITED_COUNT } else { MIN_AWAITED_COUNT };
         self.awaited
@@ -256,7 +310,7 @@ impl Relay {
     ) -> bool {
         let decoded_bytes =
             u64::from(layout.payload_bytes) + u64::from(layout.total_count) * SHARD_OVERHEAD_BYTES;
-        let forwarded_bytes = task.map_or(0, |RelayTask { shards, recipients }| {
+        let forwarded_bytes = task.map_or(0, |RelayTask { shards, recipients, .. }| {
             let shard_bytes =
                 get_encoded_size(shards) as u64 + shards.len() as u64 * SHARD_OVERHEAD_BYTES;
             recipients.len().max(1) as u64 * shard_bytes
@@ -275,9 +329,20 @@ impl Relay {
 
     pub fn handle_shard(&mut self, step: &mut Step, from: AccountId, shard: Shard) {
         let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
+        self.add_shard(step, &shard);
+        self.early_shards.insert(
+            step.now_ms(),
+            step.membership.registry.account_count(),
+            from,
+            shard,
+            byte_count,
+        );
+    }
+
+    fn add_shard(&mut self, step: &mut Step, shard: &ReceivedShard) {
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
-            if announced.add_shard(&shard) && announced.is_expected {
+            if announced.add_shard(shard) && announced.is_expected {
                 self.decoded_ms = step.now_ms();
                 if announced.has_complained {
                     let digest = announced.notice.digest;
@@ -288,13 +353,6 @@ impl Relay {
                 }
             }
         }
-        self.early_shards.insert(
-            step.now_ms(),
-            step.membership.registry.account_count(),
-            from,
-            shard,
-            byte_count,
-        );
     }
 
     /// Returns a bundle that has been restored from its shards, for [`Relay::handle_copy`].

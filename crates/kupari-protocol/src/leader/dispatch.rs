@@ -164,7 +164,10 @@ impl Leader {
                         self.jobs.push(from, Job::SendBundle(bundle))
                     }
                     Some(AggregationEvent::BundleCopy(bundle)) => {
-                        self.handle_relayed_bundle(&bundle)
+                        let is_useful = self.handle_relayed_bundle(&bundle);
+                        if is_useful {
+                            self.aggregation.relay.note_useful_source(self.step.now_ms(), from);
+                        }
                     }
                     Some(AggregationEvent::Certified(outcome)) => self.handle_certificate(outcome),
                     Some(AggregationEvent::Queued { index, report }) => {
@@ -206,8 +209,11 @@ impl Leader {
     }
 
     /// Treats `bundle` as a message from each aggregator that announced it, whoever sent the copy.
-    pub(super) fn handle_relayed_bundle(&mut self, bundle: &Arc<Bundle>) {
-        for announced in self.aggregation.relay.handle_copy(&self.step, bundle) {
+    /// Returns whether any had.
+    pub(super) fn handle_relayed_bundle(&mut self, bundle: &Arc<Bundle>) -> bool {
+        let matches = self.aggregation.relay.handle_copy(&self.step, bundle);
+        let is_announced = !matches.is_empty();
+        for announced in matches {
             let (aggregator, notice_ms) = (announced.aggregator, announced.notice_ms);
             let result = self.aggregation.endorser.handle_bundle(
                 &self.step,
@@ -228,11 +234,13 @@ impl Leader {
                 );
             }
         }
+        is_announced
     }
 
     fn handle_certificate(&mut self, outcome: CertificateOutcome) {
         let CertificateOutcome { certified, has_honest_payer } = outcome;
         let CertifiedBundle { aggregator, bundle, certificate, change, .. } = certified;
+        self.aggregation.relay.note_certified(aggregator, &bundle);
         self.handle_cut_change(change);
         let (step, Aggregation { pacemaker, ranking, .. }) = (&self.step, &self.aggregation);
         if !bundle.batches.iter().all(|batch| step.is_applied(batch)) {

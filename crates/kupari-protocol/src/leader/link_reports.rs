@@ -8,16 +8,21 @@ use crate::aggregation::topology::LocalConditions;
 use crate::message::AggregationMessage;
 
 impl Leader {
-    /// Takes the transport's measurements, and publishes this member's report if it is due.
-    pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
-        let step = &mut self.step;
-        self.aggregation.ranking.topology.expire_base_round_trips(step.now.monotonic_ms);
+    /// Takes the transport's measurements.
+    pub fn set_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
+        self.aggregation.ranking.topology.expire_base_round_trips(self.step.now_ms());
         for &(peer, round_trip_ms) in round_trips_ms {
             self.aggregation.ranking.topology.set_round_trip(peer, round_trip_ms);
         }
         let round_trips =
-            self.aggregation.ranking.topology.measure_round_trips(&step.membership.committee);
+            self.aggregation.ranking.topology.measure_round_trips(&self.step.membership.committee);
         self.aggregation.pacemaker.set_round_trips(round_trips);
+    }
+
+    /// Like [`Self::set_round_trips`], and publishes this member's report if it is due.
+    pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
+        self.set_round_trips(round_trips_ms);
+        let step = &mut self.step;
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
         let requests = &self.catch_up.cut_sync.requests;

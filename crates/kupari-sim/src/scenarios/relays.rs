@@ -93,6 +93,29 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
     simulation.finish()
 }
 
+#[test]
+fn members_whose_links_lose_the_notices_endorse_without_a_fetch() -> Outcome {
+    let mut simulation = start_relaying_network(0)?;
+    simulation.pay_and_wait(AccountId(1), AccountId(2))?;
+    let lost_count = Rc::new(Cell::new(0));
+    let count = lost_count.clone();
+    simulation.set_filter(move |from, _, message| match message {
+        PeerMessage::Aggregation(AggregationMessage::BundleNotice(_, None)) => {
+            count.update(|count| count + 1);
+            false
+        }
+        PeerMessage::Aggregation(AggregationMessage::FetchBundle(_)) => {
+            panic!("member {from} fetched a bundle")
+        }
+        _ => true,
+    });
+    simulation.pay_and_wait(AccountId(1), AccountId(2))?;
+    // The relays and the aggregator alone are no quorum, and a second bundle would lose more notices.
+    assert_eq!(lost_count.get(), MEMBER_COUNT - 1 - TOTAL_COUNT);
+    simulation.set_filter(|_, _, _| true);
+    simulation.finish()
+}
+
 /// The checker fails a run in which an honest member is banned.
 #[test]
 fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outcome {
@@ -108,7 +131,7 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     let root = valid.build_tree().root();
     let create_notice = |bundle: &Bundle| {
         let layout = ShardLayout { root, payload_bytes: 1, data_count: 1, total_count: 2 };
-        let notice = BundleNotice { root, digest: bundle.compute_digest(), layout };
+        let notice = BundleNotice { root, digest: bundle.compute_digest(), layout, sequence: 0 };
         PeerMessage::Aggregation(AggregationMessage::BundleNotice(Arc::new(notice), None))
     };
     let send_copy = |simulation: &mut Simulation, bundle: &Arc<Bundle>| {

@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use kupari_types::crypto::Signature;
 use kupari_types::encoding::decode_member_list;
-use kupari_types::{Digest, MemberSet, MerkleProof};
+use kupari_types::{AccountId, Digest, Domain, MemberSet, Membership, MerkleProof};
 
 /// The largest [`Shard::bytes`].
 pub(crate) const MAX_SHARD_BYTES: usize = 2 * crate::message::MAX_BUNDLE_BYTES;
@@ -17,6 +18,26 @@ pub struct BundleNotice {
     pub digest: Digest,
     /// The shards of the compact bundle.
     pub layout: ShardLayout,
+    /// Counts the notices of the aggregator's leader, from a random start.
+    pub sequence: u64,
+}
+
+impl BundleNotice {
+    /// Returns what an aggregator signs so that relays can forward this notice.
+    pub fn get_signed_message(&self, membership: &Membership) -> Digest {
+        Digest::compute(Domain::BundleNotice, &(membership.config.network_id(), self))
+    }
+}
+
+/// A notice that a relay forwards with its shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedNotice {
+    /// The signer.
+    pub aggregator: AccountId,
+    /// The notice.
+    pub notice: BundleNotice,
+    /// The signature of [`BundleNotice::get_signed_message`].
+    pub signature: Signature,
 }
 
 /// Describes the Reed-Solomon shards of one payload.
@@ -51,4 +72,6 @@ pub struct RelayTask {
     pub shards: Vec<Shard>,
     /// The members to forward them to.
     pub recipients: MemberSet,
+    /// If set, the relay also forwards the notice, with this signature.
+    pub signature: Option<Signature>,
 }

@@ -30,6 +30,11 @@ const PATH_COPY_COUNT: u64 = 18;
 const FETCH_ATTEMPT_COUNT: u32 = 4;
 /// Of a neighborhood that lacks a bundle, this many members send an early attempt further.
 const FAR_FETCH_COUNT: usize = 2;
+/// A certified bundle that has some shards is fetched only after this long, because no quorum waits for
+/// it and a congested link delivers the others after a retransmission or two.
+const LATE_SHARD_FETCH_MS: u64 = 700;
+/// After this long it is replaced by a cut, which is several times as large.
+const LATE_SHARD_TIMEOUT_MS: u64 = 2_000;
 /// For how long one bundle keeps asking for a later cut. Under load the next one takes over.
 const CLAIM_DURATION_MS: u64 = 2_000;
 
@@ -44,6 +49,17 @@ enum Progress {
         chain_version: Option<u64>,
     },
     Fetching,
+}
+
+/// What the member's other bundles say about the repair of one.
+#[derive(Clone, Copy)]
+pub(super) struct RepairHints {
+    /// When the member last decoded an expected aggregator's bundle.
+    pub decoded_ms: u64,
+    /// The peer whose copy of a bundle last arrived before the shards.
+    pub useful_source: Option<AccountId>,
+    /// An earlier bundle of the same aggregator is still arriving, and may have the predecessors.
+    pub awaits_earlier_bundle: bool,
 }
 
 /// A bundle whose notice has arrived.
@@ -193,16 +209,22 @@ impl Announced {
         bundle
     }
 
-    /// Repairs the bundle as far as that is due. Returns whether it is still of use. `decoded_ms` is
-    /// when the member last decoded an expected aggregator's bundle.
+    /// Returns whether some shards have arrived, and the others may only be late.
+    pub(super) fn is_arriving(&self, now_ms: u64) -> bool {
+        matches!(&self.progress, Progress::Collecting(collector) if collector.has_shard())
+            && now_ms < self.notice_ms + LATE_SHARD_TIMEOUT_MS
+    }
+
+    /// Repairs the bundle as far as that is due. Returns whether it is still of use.
     pub(super) fn advance(
         &mut self,
         step: &mut Step,
         fetch_queue: &mut FetchQueue,
         pacemaker: &Pacemaker,
         topology: &Topology,
-        decoded_ms: u64,
+        hints: RepairHints,
     ) -> bool {
+        let RepairHints { decoded_ms, useful_source, awaits_earlier_bundle } = hints;
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
             && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
@@ -224,7 +246,22 @@ impl Announced {
                 AggregationMessage::Defer { root: self.notice.root, payers },
             );
         }
-        if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
+        if self.is_arriving(step.now_ms()) {
+            step.wake_at(self.notice_ms + LATE_SHARD_TIMEOUT_MS);
+        }
+        let is_decoded = matches!(self.progress, Progress::Compact { .. });
+        if is_decoded && awaits_earlier_bundle {
+            return true;
+        }
+        if self.certificate.is_some() && self.is_arriving(step.now_ms()) {
+            let fetch_ms = self.next_fetch_ms.max(self.notice_ms + LATE_SHARD_FETCH_MS);
+            if self.fetch_count < FETCH_ATTEMPT_COUNT - 1 && step.poll_deadline(fetch_ms) {
+                self.fetch_copy(step, pacemaker, topology, useful_source);
+                self.next_fetch_ms = step.schedule(LATE_SHARD_FETCH_MS);
+            }
+            return true;
+        }
+        if self.certificate.is_some() || is_decoded {
             // Late shards may yet show that the complaint was wrong.
             return self.claim_cut_if_due(step, fetch_queue, pacemaker) || self.has_complained;
         }
@@ -232,7 +269,7 @@ impl Announced {
             && !pacemaker.is_overloaded()
             && step.poll_deadline(self.next_fetch_ms)
         {
-            self.fetch_copy(step, pacemaker, topology);
+            self.fetch_copy(step, pacemaker, topology, useful_source);
         }
         true
     }
@@ -280,8 +317,15 @@ impl Announced {
     }
 
     /// The quorum may be waiting for this member. The first two attempts go to near peers, except for
-    /// a small share. The third goes to a far peer, and only the last to the aggregator.
-    fn fetch_copy(&mut self, step: &mut Step, pacemaker: &Pacemaker, topology: &Topology) {
+    /// a small share. The third goes to a far peer, and only the last to the aggregator. Each
+    /// also asks the `useful_source` of an earlier copy, which answers at most once.
+    fn fetch_copy(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        topology: &Topology,
+        useful_source: Option<AccountId>,
+    ) {
         self.fetch_count += 1;
         let sources = topology.list_repair_sources(step.list_reachable_peers());
         let is_far = self.fetch_count == FETCH_ATTEMPT_COUNT - 1
@@ -290,7 +334,10 @@ impl Announced {
         peers.retain(|&peer| peer != self.aggregator && self.fetch_count < FETCH_ATTEMPT_COUNT);
         let source = peers.choose(&mut step.rng).copied().unwrap_or(self.aggregator);
         tracing::debug!(attempt = self.fetch_count, "fetching a late bundle");
-        step.send(source, AggregationMessage::FetchBundle(self.notice.digest));
+        let useful_source = useful_source.filter(|peer| ![source, self.aggregator].contains(peer));
+        for peer in useful_source.into_iter().chain([source]) {
+            step.send(peer, AggregationMessage::FetchBundle(self.notice.digest));
+        }
         self.next_fetch_ms = step.schedule(match self.fetch_count + 1 {
             FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
             _ => get_repair_delay_ms(pacemaker, &self.notice),
@@ -318,7 +365,7 @@ mod tests {
         for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {
             let (layout, shards) = create_shards(&encode(&vec![(index as u64, &batch)]), 1, 2);
             let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
-            let notice = Arc::new(BundleNotice { root: digest, digest, layout });
+            let notice = Arc::new(BundleNotice { root: digest, digest, layout, sequence: 0 });
             let mut announced = Announced::new(&step, pacemaker, payer, true, notice, collector);
             announced.add_shard(&shards[0].clone().into());
             let is_decoded = announced.take_decoded(&step, &chain.recent).is_some();

@@ -13,15 +13,31 @@ use super::routes::{count_remote_recipients, list_omitted_peers};
 use super::shards::{create_empty_layout, create_shards};
 use crate::aggregation::ranking::Ranking;
 use crate::aggregation::topology::Topology;
-use crate::message::{AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask};
+use crate::message::{
+    AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask, ShardLayout,
+};
 use crate::step::Step;
 
 /// Toward `max_direct_bytes`, a copy that a relay would keep off a long link counts as this many.
 const REMOTE_COPY_WEIGHT: usize = 8;
 /// A notice with the headers of its packet.
 const NOTICE_WIRE_BYTES: usize = 190;
+/// The relay of every such shard also forwards the notice.
+const SIGNED_SHARD_INTERVAL: u16 = 4;
 
 impl Relay {
+    fn create_notice(
+        &mut self,
+        step: &mut Step,
+        bundle: &Bundle,
+        layout: ShardLayout,
+    ) -> Arc<BundleNotice> {
+        let sequence = self.sequence.map_or_else(|| step.rng.random(), |last| last.wrapping_add(1));
+        self.sequence = Some(sequence);
+        let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
+        Arc::new(BundleNotice { root, digest, layout, sequence })
+    }
+
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
     /// it fetch the bundle if it has recovered.
     pub(super) fn send_copies(
@@ -34,9 +50,7 @@ impl Relay {
         if omitted.is_empty() {
             return step.broadcast(AggregationMessage::Bundle(bundle));
         }
-        let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
-        let layout = create_empty_layout(bundle.estimate_size());
-        let notice = Arc::new(BundleNotice { root, digest, layout });
+        let notice = self.create_notice(step, &bundle, create_empty_layout(bundle.estimate_size()));
         for member in step.membership.clone().registry.accounts() {
             let message = match omitted.contains(member) {
                 true => {
@@ -46,7 +60,7 @@ impl Relay {
             };
             step.send(member, message);
         }
-        self.serve_bundle(step, digest, bundle, Arc::default());
+        self.serve_bundle(step, notice.digest, bundle, Arc::default());
     }
 
     /// Returns `None`, and sends nothing, if direct copies cost little or too few members are
@@ -74,14 +88,16 @@ impl Relay {
             return None;
         }
         let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
-        let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
-        let notice = Arc::new(BundleNotice { root, digest, layout });
+        let notice = self.create_notice(step, bundle, layout);
+        let signature = step.gate.sign_notice(&step.membership, &notice);
         let mut tasks: Vec<_> =
             step.membership.registry.accounts().map(|member| (member, None)).collect();
         for Group { relays, recipients, .. } in groups.iter() {
             for (relay, shard) in relays.iter().zip(&shards) {
+                let is_signed = shard.proof.leaf_index % SIGNED_SHARD_INTERVAL == 0;
+                let (recipients, signature) = (recipients.clone(), is_signed.then_some(signature));
                 let create_task =
-                    || Box::new(RelayTask { shards: Vec::new(), recipients: recipients.clone() });
+                    || Box::new(RelayTask { shards: Vec::new(), recipients, signature });
                 tasks[relay.index()].1.get_or_insert_with(create_task).shards.push(shard.clone());
             }
         }
@@ -109,7 +125,7 @@ impl Relay {
         if self.burst_meter.start_test(step.now_ms(), topology, &last_relays, burst_bytes, nonce) {
             last_relays.iter().for_each(|&relay| step.send(relay, AggregationMessage::Echo(nonce)));
         }
-        self.serve_bundle(step, digest, bundle.clone(), groups);
+        self.serve_bundle(step, notice.digest, bundle.clone(), groups);
         Some(())
     }
 }

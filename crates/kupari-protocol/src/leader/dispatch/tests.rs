@@ -122,6 +122,7 @@ impl Fixture {
         let task = RelayTask {
             shards: vec![shard.clone()],
             recipients: self.network.membership.registry.accounts().collect(),
+            signature: None,
         };
         let report = LinkReport {
             distances: vec![Distance::default(); MEMBER_COUNT],
@@ -137,7 +138,7 @@ impl Fixture {
             PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
             PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle)),
             PeerMessage::Aggregation(AggregationMessage::BundleNotice(
-                BundleNotice { root, digest: root, layout }.into(),
+                BundleNotice { root, digest: root, layout, sequence: 0 }.into(),
                 Some(task.into()),
             )),
             PeerMessage::Aggregation(AggregationMessage::Shard(shard)),
