@@ -186,6 +186,15 @@ impl Relay {
         self.forwarding_limits.repay_bytes(aggregator, Bundle { batches }.estimate_size());
     }
 
+    /// Returns whether a certified bundle of `aggregator` lacks only shards that may be late.
+    pub fn has_late_shards(&self, now_ms: u64, aggregator: AccountId) -> bool {
+        self.awaited.iter().any(|awaited| {
+            awaited.aggregator == aggregator
+                && awaited.certificate.is_some()
+                && awaited.is_arriving(now_ms)
+        })
+    }
+
     /// Returns the bundle to send to `from`, unless it has asked before.
     pub fn handle_fetch(&mut self, from: AccountId, digest: &Digest) -> Option<Arc<Bundle>> {
         let served = self.served.iter_mut().find(|served| served.digest == *digest)?;
