@@ -60,6 +60,8 @@ const MAX_AWAITED_COUNT: usize = 32;
 const MIN_AWAITED_COUNT: usize = 3;
 /// An aggregator has up to eight bundles in flight, and a request may follow the certificate.
 const MAX_SERVED_COUNT: usize = 16;
+/// A member that misses more bundles is probably congested, and copies would only add to that.
+const FETCH_LIMIT: RateLimit = RateLimit::new(3, 8);
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
@@ -102,6 +104,8 @@ pub(crate) struct Relay {
     recent_signers: VecDeque<MemberSet>,
     /// In bytes, by expected aggregator. The others share one.
     work_limits: BTreeMap<Option<AccountId>, RateLimit>,
+    /// In attempts, with the same keys.
+    fetch_limits: BTreeMap<Option<AccountId>, RateLimit>,
     forwarding_limits: ForwardingLimits,
     /// By payer: the highest batch that has repaid an aggregator's forwarding.
     credited_indexes: BTreeMap<AccountId, u64>,
@@ -140,11 +144,16 @@ impl Relay {
         let useful_source = self.useful_source.map(|(source, _)| source);
         let (decoded_ms, mut arriving) = (self.decoded_ms, MemberSet::default());
         self.awaited.retain_mut(|awaited| {
+            let fetch_limit = self
+                .fetch_limits
+                .entry(awaited.is_expected.then_some(awaited.aggregator))
+                .or_insert(FETCH_LIMIT);
             let awaits_earlier_bundle = arriving.contains(awaited.aggregator);
             if awaited.is_arriving(step.now_ms()) {
                 arriving.insert(awaited.aggregator);
             }
-            let hints = RepairHints { decoded_ms, useful_source, awaits_earlier_bundle };
+            let hints =
+                RepairHints { fetch_limit, decoded_ms, useful_source, awaits_earlier_bundle };
             step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
                 && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, hints)
         });

@@ -9,14 +9,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use kupari_replication::Replica;
 use kupari_types::crypto::{Endorsement, Signature, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
-use kupari_types::{AccountId, Certificate, Digest, Epoch, Membership, SignedHeader};
+use kupari_types::{AccountId, Certificate, Digest, Domain, Epoch, Membership, SignedHeader};
 
 use crate::history::HistoryRecord;
-use crate::message::BundleNotice;
 use crate::safety::{AncestorPermit, EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
 
@@ -106,9 +106,10 @@ impl Gate {
         self.signer.derive_secret()
     }
 
-    /// Signs `notice` without a commit. It binds the member to nothing, and is no evidence.
-    pub fn sign_notice(&self, membership: &Membership, notice: &BundleNotice) -> Signature {
-        self.signer.sign(&notice.get_signed_message(membership))
+    /// Signs a bundle's `notice` without a commit. It binds the member to nothing, and is no evidence.
+    pub fn sign_notice(&self, membership: &Membership, notice: &impl BorshSerialize) -> Signature {
+        self.signer
+            .sign(&Digest::compute(Domain::BundleNotice, &(membership.config.network_id(), notice)))
     }
 
     /// Signs a header at once, whose descendant is certified.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS};
+use kupari_types::{AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS, RateLimit};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -52,8 +52,9 @@ enum Progress {
 }
 
 /// What the member's other bundles say about the repair of one.
-#[derive(Clone, Copy)]
-pub(super) struct RepairHints {
+pub(super) struct RepairHints<'a> {
+    /// Limits the fetches of all bundles together.
+    pub fetch_limit: &'a mut RateLimit,
     /// When the member last decoded an expected aggregator's bundle.
     pub decoded_ms: u64,
     /// The peer whose copy of a bundle last arrived before the shards.
@@ -224,7 +225,7 @@ impl Announced {
         topology: &Topology,
         hints: RepairHints,
     ) -> bool {
-        let RepairHints { decoded_ms, useful_source, awaits_earlier_bundle } = hints;
+        let RepairHints { fetch_limit, decoded_ms, useful_source, awaits_earlier_bundle } = hints;
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
             && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
@@ -255,7 +256,10 @@ impl Announced {
         }
         if self.certificate.is_some() && self.is_arriving(step.now_ms()) {
             let fetch_ms = self.next_fetch_ms.max(self.notice_ms + LATE_SHARD_FETCH_MS);
-            if self.fetch_count < FETCH_ATTEMPT_COUNT - 1 && step.poll_deadline(fetch_ms) {
+            if self.fetch_count < FETCH_ATTEMPT_COUNT - 1
+                && step.poll_deadline(fetch_ms.max(fetch_limit.get_ready_ms()))
+            {
+                fetch_limit.charge_units(step.now_ms(), 1);
                 self.fetch_copy(step, pacemaker, topology, useful_source);
                 self.next_fetch_ms = step.schedule(LATE_SHARD_FETCH_MS);
             }
@@ -267,8 +271,9 @@ impl Announced {
         }
         if self.fetch_count < FETCH_ATTEMPT_COUNT
             && !pacemaker.is_overloaded()
-            && step.poll_deadline(self.next_fetch_ms)
+            && step.poll_deadline(self.next_fetch_ms.max(fetch_limit.get_ready_ms()))
         {
+            fetch_limit.charge_units(step.now_ms(), 1);
             self.fetch_copy(step, pacemaker, topology, useful_source);
         }
         true

@@ -13,8 +13,8 @@ use crate::aggregation::topology::Topology;
 pub(super) const ECHO_COUNT: usize = 9;
 /// A burst is slow once this many replies are overdue. Dishonest or congested relays are seldom so many.
 const MAX_OVERDUE_COUNT: usize = 6;
-/// A shorter delay fits into the queue of a router.
-const MIN_DELAY_LIMIT_MS: u64 = 60;
+/// The least retransmission timeout. A busy machine or an idle connection causes shorter delays.
+const MIN_DELAY_LIMIT_MS: u64 = 200;
 const MAX_SLOW_BURST_COUNT: u32 = 3;
 /// How long the member then reports a low bandwidth.
 const SLOW_UPLINK_DURATION_MS: u64 = 20_000;

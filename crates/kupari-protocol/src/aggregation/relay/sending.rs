@@ -89,7 +89,7 @@ impl Relay {
         }
         let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
         let notice = self.create_notice(step, bundle, layout);
-        let signature = step.gate.sign_notice(&step.membership, &notice);
+        let signature = step.gate.sign_notice(&step.membership, &*notice);
         let mut tasks: Vec<_> =
             step.membership.registry.accounts().map(|member| (member, None)).collect();
         for Group { relays, recipients, .. } in groups.iter() {
