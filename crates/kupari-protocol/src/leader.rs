@@ -307,13 +307,11 @@ impl Leader {
         let Aggregation { lock_completer, ranking, aggregator, .. } = &mut self.aggregation;
         lock_completer.advance(step, ranking, aggregator);
         aggregator.request_solo_round(step, self.payer.submitter.take_solo_batches());
-        let aggregator = self.aggregation.ranking.select_aggregator(step);
         self.catch_up.cut_sync.advance(
             step,
             &mut self.chain,
             &mut self.aggregation.pacemaker,
             &self.aggregation.ranking.topology,
-            self.aggregation.relay.has_late_shards(step.now_ms(), aggregator),
         );
         self.catch_up.auditor.advance(step, &self.aggregation.pacemaker, committed)?;
         self.catch_up.head_gossip.advance(step);

@@ -142,18 +142,13 @@ impl Relay {
         }
         self.useful_source.take_if(|&mut (_, until_ms)| until_ms <= step.now_ms());
         let useful_source = self.useful_source.map(|(source, _)| source);
-        let (decoded_ms, mut arriving) = (self.decoded_ms, MemberSet::default());
+        let decoded_ms = self.decoded_ms;
         self.awaited.retain_mut(|awaited| {
             let fetch_limit = self
                 .fetch_limits
                 .entry(awaited.is_expected.then_some(awaited.aggregator))
                 .or_insert(FETCH_LIMIT);
-            let awaits_earlier_bundle = arriving.contains(awaited.aggregator);
-            if awaited.is_arriving(step.now_ms()) {
-                arriving.insert(awaited.aggregator);
-            }
-            let hints =
-                RepairHints { fetch_limit, decoded_ms, useful_source, awaits_earlier_bundle };
+            let hints = RepairHints { fetch_limit, decoded_ms, useful_source };
             step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
                 && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, hints)
         });
@@ -193,15 +188,6 @@ impl Relay {
             std::mem::replace(index, header.index.max(*index)) < header.index
         });
         self.forwarding_limits.repay_bytes(aggregator, Bundle { batches }.estimate_size());
-    }
-
-    /// Returns whether a certified bundle of `aggregator` lacks only shards that may be late.
-    pub fn has_late_shards(&self, now_ms: u64, aggregator: AccountId) -> bool {
-        self.awaited.iter().any(|awaited| {
-            awaited.aggregator == aggregator
-                && awaited.certificate.is_some()
-                && awaited.is_arriving(now_ms)
-        })
     }
 
     /// Returns the bundle to send to `from`, unless it has asked before.

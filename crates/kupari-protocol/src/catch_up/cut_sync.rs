@@ -30,8 +30,6 @@ const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
 pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 /// How long the verification of an answer holds back the next request.
 const MAX_VERIFICATION_WAIT_MS: u64 = 1_000;
-/// Late shards hold back the requests for at most this long after the latest applied bundle.
-const MAX_SHARD_WAIT_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(crate) struct CutSync {
@@ -44,7 +42,6 @@ pub(crate) struct CutSync {
     aged_heads: Vec<(AccountId, u64)>,
     next_gossip_ms: u64,
     verifying_until_ms: u64,
-    shard_wait_end_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
     first_connected: MemberSet,
 }
@@ -54,12 +51,6 @@ impl CutSync {
         if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
             chain.fetch_queue.push(peer, FetchReason::Unknown);
         }
-    }
-
-    /// Notes that the member has applied a bundle of honest payers, and so is not far behind.
-    pub fn handle_applied_bundle(&mut self, now_ms: u64) {
-        self.requests.handle_applied_bundle();
-        self.shard_wait_end_ms = now_ms + MAX_SHARD_WAIT_MS;
     }
 
     /// Notes that an answer needs further steps to verify, or that such an answer is finished.
@@ -89,18 +80,14 @@ impl CutSync {
         )
     }
 
-    /// With `has_late_shards`, most claims will lapse when those arrive. A cut would repeat them at several
-    /// times their size, on the link that has delayed them.
     pub fn advance(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
         pacemaker: &mut Pacemaker,
         topology: &Topology,
-        has_late_shards: bool,
     ) {
         if step.poll_deadline(self.verifying_until_ms)
-            && (!has_late_shards || step.poll_deadline(self.shard_wait_end_ms))
             && step.poll_deadline(self.requests.get_deadline_ms(&chain.fetch_queue))
         {
             self.send_request(step, chain, topology);

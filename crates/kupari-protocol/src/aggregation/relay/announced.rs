@@ -30,11 +30,6 @@ const PATH_COPY_COUNT: u64 = 18;
 const FETCH_ATTEMPT_COUNT: u32 = 4;
 /// Of a neighborhood that lacks a bundle, this many members send an early attempt further.
 const FAR_FETCH_COUNT: usize = 2;
-/// A certified bundle that has some shards is fetched only after this long, because no quorum waits for
-/// it and a congested link delivers the others after a retransmission or two.
-const LATE_SHARD_FETCH_MS: u64 = 700;
-/// After this long it is replaced by a cut, which is several times as large.
-const LATE_SHARD_TIMEOUT_MS: u64 = 2_000;
 /// For how long one bundle keeps asking for a later cut. Under load the next one takes over.
 const CLAIM_DURATION_MS: u64 = 2_000;
 
@@ -59,8 +54,6 @@ pub(super) struct RepairHints<'a> {
     pub decoded_ms: u64,
     /// The peer whose copy of a bundle last arrived before the shards.
     pub useful_source: Option<AccountId>,
-    /// An earlier bundle of the same aggregator is still arriving, and may have the predecessors.
-    pub awaits_earlier_bundle: bool,
 }
 
 /// A bundle whose notice has arrived.
@@ -210,12 +203,6 @@ impl Announced {
         bundle
     }
 
-    /// Returns whether some shards have arrived, and the others may only be late.
-    pub(super) fn is_arriving(&self, now_ms: u64) -> bool {
-        matches!(&self.progress, Progress::Collecting(collector) if collector.has_shard())
-            && now_ms < self.notice_ms + LATE_SHARD_TIMEOUT_MS
-    }
-
     /// Repairs the bundle as far as that is due. Returns whether it is still of use.
     pub(super) fn advance(
         &mut self,
@@ -225,7 +212,7 @@ impl Announced {
         topology: &Topology,
         hints: RepairHints,
     ) -> bool {
-        let RepairHints { fetch_limit, decoded_ms, useful_source, awaits_earlier_bundle } = hints;
+        let RepairHints { fetch_limit, decoded_ms, useful_source } = hints;
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
             && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
@@ -247,25 +234,7 @@ impl Announced {
                 AggregationMessage::Defer { root: self.notice.root, payers },
             );
         }
-        if self.is_arriving(step.now_ms()) {
-            step.wake_at(self.notice_ms + LATE_SHARD_TIMEOUT_MS);
-        }
-        let is_decoded = matches!(self.progress, Progress::Compact { .. });
-        if is_decoded && awaits_earlier_bundle {
-            return true;
-        }
-        if self.certificate.is_some() && self.is_arriving(step.now_ms()) {
-            let fetch_ms = self.next_fetch_ms.max(self.notice_ms + LATE_SHARD_FETCH_MS);
-            if self.fetch_count < FETCH_ATTEMPT_COUNT - 1
-                && step.poll_deadline(fetch_ms.max(fetch_limit.get_ready_ms()))
-            {
-                fetch_limit.charge_units(step.now_ms(), 1);
-                self.fetch_copy(step, pacemaker, topology, useful_source);
-                self.next_fetch_ms = step.schedule(LATE_SHARD_FETCH_MS);
-            }
-            return true;
-        }
-        if self.certificate.is_some() || is_decoded {
+        if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
             // Late shards may yet show that the complaint was wrong.
             return self.claim_cut_if_due(step, fetch_queue, pacemaker) || self.has_complained;
         }

@@ -121,10 +121,6 @@ impl ShardCollector {
         self.shards.iter().flatten().count() >= self.layout.data_count.into()
     }
 
-    pub fn has_shard(&self) -> bool {
-        self.shards.iter().any(Option::is_some)
-    }
-
     /// Returns a bit for each shard index that has not arrived.
     pub fn get_missing_mask(&self) -> u64 {
         self.shards.iter().enumerate().map(|(index, slot)| u64::from(slot.is_none()) << index).sum()

@@ -258,7 +258,6 @@ fn run_steps(leader: &mut Leader, duration_ms: u64) {
             &mut leader.chain,
             &mut leader.aggregation.pacemaker,
             &leader.aggregation.ranking.topology,
-            false,
         );
     }
 }
