@@ -1,7 +1,60 @@
 # The collapse on a congested site
 
+## The problem
+
+Five sites have 120, 60, 60, 30 and 30 members, 20 to 250 ms apart, on 100 two-core machines. One site's machines are capped at 25 Mbit/s, and the cap moves
+every 15 s. The worst 10 s window had a p99 of 10.5 s at 6,000 payments/s. **The cause is found, but the collapse is not fixed.**
+
 ## The question for many machines
 
-The simulator reproduces the collapse without any failover. It has no real TCP, and its members have no followers that could take over. So two
-questions need 100 machines, which is the smallest number at which a machine has the measured share of the traffic: does rotating the relays end the
+`kupari-sim load --network congested` reproduces the collapse without any failover (12.2 s). It has no real TCP, and its members have no followers that could take over. So two
+questions needed 100 machines, which is the smallest number at which a machine has the measured share of the traffic: does rotating the relays end the
 collapse on real links too, and do the probes of a sibling's machine cause failovers there?
+
+## The cause
+
+1. **Bursts overflow the uplink's queue.** A relay sends 400 KB at once, and an aggregator ten copies of its bundle. On two sampled connections of a capped machine, 7 to 9% of the bytes were
+   retransmissions, although it sent under 20 Mbit/s on average. Each lost tail costs 200 ms or more.
+2. **Repair then adds to the load.** If the quorum does not need the capped site, certificates overtake its shards. Its members ask each other for cuts, which are several times as
+   large. Those arrive slowly, so the members report `overloaded` and fetch one compact update after another.
+3. **With a bundle every 100 ms, the mean load is near the cap too.** A bundle is mostly headers, so shards rose from 96 to 118 MB/s. A machine has three leaders, each of which receives two
+   copies of every bundle, and 4.5 followers.
+
+Replication without a priority was the first suspect, and is not the cause: the runs before pipelining had one failover or none. With pipelining there were 72, after the collapse had begun.
+
+## Measurements
+
+Each row is one run of 50 s, in which the cap is on the first three sites. The clusters differ, and their processors by up to a factor of 2. The last two rows had debug logs.
+
+| Build | Cluster | p50 | p99 by window, in ms |
+|---|---|---|---|
+| One bundle in flight, the same relays for 5 minutes | 1 | 1,095 | 4,999; 3,189; 3,671; 3,165; 1,836 |
+| The same with other relays for each bundle | 1 | 672 | 5,356; 3,551; 1,231; 1,139; 1,113 |
+| Also: a slow aggregator resigns, at a delay of 60 ms | 2 | 833 | 2,556; 2,322; 6,063; 3,250; 4,615 |
+| Also: a bundle every 100 ms, header format 3, waiting for late shards, and no limit on fetches | 3 | 2,615 | 24,209; 19,425; 11,177; 13,601; 11,101 |
+
+The first two windows have the aggregator in the capped site. In the last row, members made up to 5,000 fetches per second, and copies took 860 MB. Without a cap, that build had a p50 of 444 and a p99 of
+2,591 ms, with several machines short of CPU time. Pipelining was not measured without these changes, and the final build was not measured on many machines.
+
+## What was kept
+
+- **Rotating relays.** The share of each member is even, instead of 16 members sending for a whole group. Shards above one initial TCP window keep their relays. In the simulator, before pipelining,
+  rotation was worse while the second site was capped (6.2 against 1.1 s), because every machine of the site then has bursts. The real run showed the opposite, and decided.
+- **An aggregator measures its own bursts,** with an echo behind the last shards. The idle bandwidth test passes at 25 Mbit/s, so it cannot find such a link. A limit of 60 ms also made busy
+  machines resign, and at each change of aggregator the distant members asked for cuts. The limit is now 200 ms, which was not measured.
+- **At most three fetches per second and aggregator.** Each attempt also asks the last useful source, and a source drops a copy that has waited for 500 ms.
+- **Signed notices through the relays,** besides the direct ones. Replacing the direct notice would save the aggregator 57 KB per bundle, but a certificate could then precede any sign of its bundle and
+  cause a request for a cut. The direct notices also bound replays without a clock. The gain on lossy links was not measured.
+- **Forwarding is a debt that certified bundles repay.** An aggregator without certificates gets 0.5 MiB/s from a relay instead of 64.
+- **`fec-rs` stays.** `reed-solomon-simd` was rejected earlier for its 8 MiB table in every leader, and was not benchmarked now either.
+
+## What was removed
+
+**Waiting for late shards.** A member with some shards of a certified bundle waited 700 ms before a fetch and 2 s before a cut. That addresses the second cause. But a member whose near peers withhold got a p99 of
+4 s instead of under 2.5 s, and one on too thin a link found its overload later. The commit "Stop waiting for late shards before asking for a cut" removes it. A wait needs evidence that shards are late and not withheld.
+
+## Not built
+
+- Pacing a relay's burst at the uplink's measured rate. A fixed rate would delay every healthy link.
+- Sending 12 of the 16 shards unless members complain. In the simulator, before pipelining, the worst window fell from 6.2 to 3.5 s.
+- Smaller headers, and a longer interval while a site is congested. Both lower the mean load, which the third cause needs.

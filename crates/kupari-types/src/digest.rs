@@ -50,7 +50,7 @@ pub enum Domain {
     Bundle = 40,
     RelayRanking = 41,
     BundleShard = 42,
-    BundleNotice = 43,
+    NoticeSignature = 43,
     WitnessRequest = 60,
     /// A member's secret, and the hashes that it keys.
     MemberSecret,

@@ -11,8 +11,9 @@ use kupari_types::ledger::ReplicaId;
 use super::link::{ROLE_TAG, ROLE_TRAFFIC};
 use super::{Endpoint, NodeId, Transport};
 
-/// How much later than a member's presumed leader its other nodes are dialed.
-const UNHINTED_DIAL_DELAY: Duration = Duration::from_secs(1);
+/// How much later than a member's presumed leader its other nodes are dialed. It is about the time
+/// that the handshakes with all leaders take.
+const UNHINTED_DIAL_DELAY_PER_MEMBER: Duration = Duration::from_millis(3);
 const UNKNOWN_REPLICA: ReplicaId = ReplicaId::MAX;
 
 #[derive(Default)]
@@ -43,7 +44,7 @@ impl LeaderHints {
     pub fn get_dial_delay(&self, remote: NodeId) -> Duration {
         match self.replicas.get(remote.member.index()) {
             Some(&replica) if replica != UNKNOWN_REPLICA && replica != remote.replica => {
-                UNHINTED_DIAL_DELAY
+                UNHINTED_DIAL_DELAY_PER_MEMBER * self.replicas.len() as u32
             }
             _ => Duration::ZERO,
         }

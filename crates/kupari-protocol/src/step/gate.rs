@@ -108,8 +108,10 @@ impl Gate {
 
     /// Signs a bundle's `notice` without a commit. It binds the member to nothing, and is no evidence.
     pub fn sign_notice(&self, membership: &Membership, notice: &impl BorshSerialize) -> Signature {
-        self.signer
-            .sign(&Digest::compute(Domain::BundleNotice, &(membership.config.network_id(), notice)))
+        self.signer.sign(&Digest::compute(
+            Domain::NoticeSignature,
+            &(membership.config.network_id(), notice),
+        ))
     }
 
     /// Signs a header at once, whose descendant is certified.

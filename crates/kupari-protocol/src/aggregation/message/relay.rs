@@ -25,7 +25,7 @@ pub struct BundleNotice {
 impl BundleNotice {
     /// Returns what an aggregator signs so that relays can forward this notice.
     pub fn get_signed_message(&self, membership: &Membership) -> Digest {
-        Digest::compute(Domain::BundleNotice, &(membership.config.network_id(), self))
+        Digest::compute(Domain::NoticeSignature, &(membership.config.network_id(), self))
     }
 }
 
