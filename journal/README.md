@@ -55,6 +55,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)
 - [The send scheduler, pings and forwarding](decisions/send-scheduler.md)
+- [A machine that fails without closing its connections](decisions/silent-failures.md)
 - [The simulator, and what it found](decisions/simulator.md)
 - [Statements in the member's history](decisions/statements-in-the-history.md)
 - [Storage](decisions/storage.md)
