@@ -131,8 +131,8 @@ check_guard unchanged-retry $protocol/payments/state/holds.rs \
     'if self.state.is_held_for_recovery(request) {' 'if false {'
 check_guard unreported-outgoing $protocol/clients/views.rs \
     '- state.sum_uncovered(Direction::Outgoing)' ''
-check_guard receipt-gap $protocol/feed/backfill/pages.rs \
-    'gap: state.get_gap(direction, peer)' 'gap: None'
+check_guard receipt-gap $protocol/feed/backfill.rs \
+    'receipt.get_total_before().filter(|_| direction == Incoming)' 'None::<u64>'
 check_guard repeated-details $protocol/history/query.rs \
     '&& !known_ranges.iter().any(|it| it.contains(&sequence))' ''
 check_guard interval-clock $protocol/step/interval_clock.rs \
