@@ -47,19 +47,24 @@ impl Replica {
                 || checksums.is_some_and(|(own, acknowledged)| own != acknowledged))
     }
 
+    /// Returns the last entry that this node never discards, if it has led the last term of its log.
+    pub(super) fn find_last_kept_position(&self) -> Option<Position> {
+        let begin =
+            self.own_term_begin.filter(|begin| begin.term == self.log.get_last_position().term)?;
+        Some(Position { index: begin.index.max(self.log.get_committed_index()), ..begin })
+    }
+
     /// Removes the data entries that this former leader created and did not commit, if `sibling` may have
     /// other entries at their positions. They count toward no commit, because it has joined no later term.
     pub(super) fn discard_uncommitted_entries(&mut self, sibling: &NodeState) {
         let is_taking_over = self.takeover.get_call().is_some() && sibling.promised < self.promised;
-        let Some(begin) = self.own_term_begin else { return };
-        let last_index = begin.index.max(self.log.get_committed_index());
+        let Some(kept) = self.find_last_kept_position() else { return };
         if self.get_leading_term().is_none()
             && !is_taking_over
-            && self.log.get_last_position().term == begin.term
-            && last_index < self.log.get_last_index()
-            && sibling.last > (Position { index: last_index, ..begin })
+            && kept.index < self.log.get_last_index()
+            && sibling.last > kept
         {
-            self.log.truncate(last_index);
+            self.log.truncate(kept.index);
             let write = self.log.create_append(self.disk_clock.get_ms());
             self.outputs.push_back(Output::Write(write));
         }

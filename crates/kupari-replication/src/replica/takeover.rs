@@ -268,7 +268,10 @@ impl Replica {
         let withdrawal_term = self.takeover.withdrawal_term.unwrap_or(self.promised);
         self.promise_term(Term { ballot, ..Term::default() });
         self.become_leaderless();
-        let (owner, position) = (self.get_record_owner(), self.log.get_durable_position());
+        let (owner, durable) = (self.get_record_owner(), self.log.get_durable_position());
+        // A former leader may yet discard its uncommitted entries, which must not look like a lost disk.
+        let kept = self.find_last_kept_position().filter(|_| kind == ClaimKind::Takeover);
+        let position = kept.map_or(durable, |kept| kept.min(durable));
         let record = WriterRecord { ballot, is_shared: false, owner, position, kind };
         match expected {
             Some(expected) => {

@@ -48,6 +48,22 @@ fn loss_of_either_disk_is_no_rollback_at_any_step_of_an_excluded_nodes_refill() 
     }
 }
 
+#[test]
+fn claimant_that_has_discarded_its_uncommitted_entries_reports_no_rollback() {
+    let mut cluster = Cluster::start(2);
+    let position = cluster.commit(0, 1);
+    cluster.run_for(100);
+    cluster.isolate(1);
+    cluster.append(0, 1);
+    cluster.wait_until(2_000, |cluster| !cluster.witnesses.get_highest_record().is_shared);
+    // The former leader does this when it hears of a sibling's entries before its claim is complete.
+    cluster.nodes[0].disk.entries.truncate(position.index as usize);
+
+    cluster.cut_links.clear();
+    let leader = recover_member(&mut cluster, &[Intact; 2], &StoredLog::default());
+    assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, leader));
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
     Intact,
