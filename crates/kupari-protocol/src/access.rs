@@ -12,7 +12,10 @@ pub(crate) mod request;
 pub(crate) mod state;
 pub(crate) mod tokens;
 
-use crate::api::{AuditAction, AuditEntry, PaymentError, PaymentRequest, TokenName, TokenPolicy};
+use self::state::USAGE_INTERVAL_MS;
+use crate::api::{
+    AuditAction, AuditEntry, PaymentError, PaymentRequest, RequestError, TokenName, TokenPolicy,
+};
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::step::Step;
 
@@ -28,6 +31,16 @@ impl Actor {
     fn find_policy<'a>(&self, step: &'a Step) -> Option<&'a TokenPolicy> {
         let token = step.state().access.tokens.get(&self.name).filter(|_| self.is_replicated)?;
         Some(&token.token.policy)
+    }
+
+    /// Fails while a wrong system clock could renew the token's daily limit.
+    pub fn check_clock(&self, step: &Step) -> Result<(), RequestError> {
+        let has_daily_limit = self.find_policy(step).is_some_and(|it| it.max_daily.is_some());
+        if has_daily_limit && step.clock.get_interval(step.now).get_width_ms() > USAGE_INTERVAL_MS {
+            let reason = "the other members' clocks, which the token's daily limit depends on";
+            return Err(RequestError::NotReady(reason.to_owned()));
+        }
+        Ok(())
     }
 
     fn check_payment(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {

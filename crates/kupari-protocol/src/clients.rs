@@ -261,7 +261,8 @@ impl Clients {
         let work = match request {
             Request::Queue(QueueRequest::Submit { mut payments, .. }) => {
                 let funds = &mut self.reserved_funds;
-                match check_group(step, committed, &actor, funds.clone(), &mut payments)? {
+                let outcome = check_group(step, committed, &actor, funds.clone(), &mut payments)?;
+                match actor.check_clock(step).and(outcome) {
                     Ok(()) => {
                         Work::Submit(Submit::accept(step, committed, funds, &actor, payments)?)
                     }

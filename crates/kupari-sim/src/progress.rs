@@ -9,7 +9,7 @@ use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{AccountId, Digest};
 
 use crate::client::{AMOUNT_UNIT, TotalKey, TrackedPayment};
-use crate::report::{Outcome, require, violation};
+use crate::report::{Check, Outcome, require, violation};
 use crate::simulation::Simulation;
 
 /// Covers the longest ban, backoff and closing window.
@@ -37,28 +37,36 @@ impl Simulation {
                 simulation.check_cut_is_settled(member)
             })
         };
-        self.wait_until(PROGRESS_TIMEOUT_MS - RECENT_PAYMENT_MS, check_all).or_else(|_| {
-            let earlier_count = self.count_byzantine_payments();
-            self.wait_until(RECENT_PAYMENT_MS, check_all).or_else(|violation| {
-                if self.count_byzantine_payments() == earlier_count {
+        self.wait_until(PROGRESS_TIMEOUT_MS - RECENT_PAYMENT_MS, check_all).or_else(
+            |violation| {
+                // More time repairs only a lack of progress.
+                if violation.check != Check::Progress {
                     return Err(violation);
                 }
-                // A Byzantine member that is still paying keeps the newest payments unsettled at every
-                // moment. Honest payers' payments are due now, and the rest once it stops.
-                for &member in &honest_members {
-                    self.check_finished(member)?;
-                    for &payer in &honest_members {
-                        self.check_payer_is_settled(member, payer)?;
+                let earlier_count = self.count_byzantine_payments();
+                self.wait_until(RECENT_PAYMENT_MS, check_all).or_else(|violation| {
+                    if violation.check != Check::Progress
+                        || self.count_byzantine_payments() == earlier_count
+                    {
+                        return Err(violation);
                     }
-                }
-                for host in 0..self.hosts.len() {
-                    if !self.checker.is_honest(self.hosts[host].member) {
-                        self.crash_process(host);
+                    // A Byzantine member that is still paying keeps the newest payments unsettled at every
+                    // moment. Honest payers' payments are due now, and the rest once it stops.
+                    for &member in &honest_members {
+                        self.check_finished(member)?;
+                        for &payer in &honest_members {
+                            self.check_payer_is_settled(member, payer)?;
+                        }
                     }
-                }
-                self.wait_until(2 * RECENT_PAYMENT_MS, check_all)
-            })
-        })?;
+                    for host in 0..self.hosts.len() {
+                        if !self.checker.is_honest(self.hosts[host].member) {
+                            self.crash_process(host);
+                        }
+                    }
+                    self.wait_until(2 * RECENT_PAYMENT_MS, check_all)
+                })
+            },
+        )?;
         self.report.add_count("seconds after healing", (self.queue.now_ms() - healed_ms) / 1_000);
         self.check_backlogs_drain()?;
         honest_members.iter().try_for_each(|&member| self.check_final_chain(member))

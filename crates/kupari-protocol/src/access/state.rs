@@ -10,7 +10,7 @@ use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, QueueIndex};
 
 /// Payments are summed by the interval of their acceptance, so one counts for up to this much longer than a day.
-const USAGE_INTERVAL_MS: u64 = 10 * 60 * 1_000;
+pub(super) const USAGE_INTERVAL_MS: u64 = 10 * 60 * 1_000;
 const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
