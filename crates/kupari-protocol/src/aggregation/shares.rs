@@ -106,7 +106,10 @@ impl EpochShares {
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
-            if verified.signer_count() + likely_count >= membership.committee.quorum_size() {
+            // In a joint epoch, a quorum of one committee may be verified without a certificate.
+            if likely_count > 0
+                && verified.signer_count() + likely_count >= membership.committee.quorum_size()
+            {
                 let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
                 self.suspect_groups.push(likely_shares.collect());
                 self.chunk_sums.clear();
@@ -158,9 +161,9 @@ impl EpochShares {
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::Certificate;
     use kupari_types::crypto::Signer;
     use kupari_types::testing::TestNetwork;
+    use kupari_types::{Certificate, Committee, Roster};
 
     use super::*;
 
@@ -195,6 +198,22 @@ mod tests {
                 _ => false,
             };
         (early_count, (1..1_000).find(is_certified).expect("a certificate"))
+    }
+
+    #[test]
+    fn checks_end_in_a_joint_epoch_when_only_one_committee_has_a_quorum_of_valid_shares() {
+        let (network, root) = (TestNetwork::new(7, 0), Digest::default());
+        let mut roster = Roster::default();
+        roster.start_handover(Committee::new(&(2..7).map(AccountId).collect(), 1).unwrap());
+        let membership = network.membership.with_roster(&roster.into());
+        let message = Certificate::get_epoch_message(&membership, 1, &root);
+        let mut collector = ShareCollector::default();
+        for member in [5, 0, 1, 2, 3, 4].map(AccountId) {
+            let signed = if member.0 == 5 { &root } else { &message };
+            collector.add(&membership, member, 1, network.keys[member.index()].endorse(signed));
+        }
+        let mut checks = (0..20).map(|_| collector.check_shares(&membership, &root, |_| false));
+        assert!(checks.any(|check| matches!(check, ShareCheck::Waiting)));
     }
 
     #[test]
