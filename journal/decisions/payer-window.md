@@ -12,7 +12,7 @@ so this is the window's gain by itself. Times are virtual, in ms, and CPU time i
 
 | Members and load | p50 / p99 with W = 1 | With W = 16 | Cores |
 |---|---|---|---|
-| 300, 6,000/s, seed 0 | 259 / 400 | 215 / 306 | 31.8 to 38.7 |
+| 300, 6,000/s, seeds 0 to 2 | 259 to 267 / 400 to 408 | 215 to 222 / 306 to 313 | 32 to 39 |
 | 100, 2,000/s, seeds 0 to 2 | 256 to 258 / 384 to 399 | 209 to 210 / 286 to 288 | 7.9 to 9.0 |
 
 Submission, bundle, share and certificate cross a long link up to four times, so distance alone takes up to 160 ms. The rest is two syncs and the wait for the next bundle.
