@@ -300,7 +300,7 @@ pub(super) fn record_advance(
     if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {
         step.record(ChainRecord::SetAncestorSignatures(signatures));
     }
-    step.record(ChainRecord::Advance { entries, batches: batches.clone() });
+    step.record(ChainRecord::create_advance(entries, &batches));
     keep_released_locks(step, locks, &batches.iter().map(|(batch, _)| *batch.digest()).collect());
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
     change.incoming_batches.extend(publish_applied(step, chain, applied));

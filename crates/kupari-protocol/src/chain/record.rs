@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView};
-use kupari_types::{AccountId, Batch, Certificate, CutEntry, Head, RemittanceProof, SignedHeader};
+use kupari_types::{
+    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, RemittanceProof, SignedHeader,
+};
 
 use crate::chain::state::logged_batch::LoggedBatch;
 use crate::chain::state::{ChainEvent, ChainObserver};
@@ -30,6 +32,14 @@ define_tagged_enum! {
         } = 7,
         /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
         Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
+        /// An `Advance` of the `batches` of one whole bundle, in a fifth of the bytes.
+        ApplyBundle {
+            certificate: Arc<Certificate>,
+            batches: Vec<LoggedBatch>,
+            /// As in `CertifyLocks`.
+            #[borsh(skip)]
+            heads: Vec<Arc<Head>>,
+        } = 80,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
         /// Ends [`Recovery::Locks`].
@@ -75,11 +85,32 @@ impl ChainRecord {
         Self::Lock(batches.into_iter().map(LoggedBatch::Whole).collect())
     }
 
+    /// Returns the shortest record that merges `entries` and then applies `batches`.
+    pub fn create_advance(entries: Vec<CutEntry>, batches: &[(Arc<Batch>, Arc<Head>)]) -> Self {
+        let Some(certificate) = batches.first().map(|(_, head)| &head.certified.certificate) else {
+            return Self::Advance { entries, batches: Vec::new() };
+        };
+        let is_leaf = |(index, (batch, head)): (usize, &(Arc<Batch>, Arc<Head>))| {
+            let CertifiedHeader { proof, descendants, .. } = &head.certified;
+            head.certified.certificate == *certificate
+                && (proof.leaf_index.into(), proof.leaf_count.into()) == (index, batches.len())
+                && descendants.is_empty()
+                && head.signature == batch.signed().signature
+        };
+        if !entries.is_empty() || !batches.iter().enumerate().all(is_leaf) {
+            return Self::Advance { entries, batches: batches.to_vec() };
+        }
+        let (batches, heads) =
+            batches.iter().cloned().map(|(batch, head)| (LoggedBatch::Whole(batch), head)).unzip();
+        Self::ApplyBundle { certificate: certificate.clone(), batches, heads }
+    }
+
     pub fn changes_cut_or_view(&self) -> bool {
         matches!(
             self,
             Self::CertifyLocks { .. }
                 | Self::Advance { .. }
+                | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)
                 | Self::ObserveUnchangedView(_)
         )
@@ -114,6 +145,10 @@ impl MemberState {
             }
             ChainRecord::CertifyLocks { certificate, payers, heads } => {
                 self.certify_locks(certificate, payers, heads, observer);
+            }
+            ChainRecord::ApplyBundle { certificate, batches, heads } => {
+                let batches = LoggedBatch::expand_bundle(batches, &self.chain.cut);
+                self.apply_bundle_batches(certificate, &batches, heads, observer);
             }
             ChainRecord::Advance { entries, batches } => {
                 for entry in entries {
@@ -156,6 +191,45 @@ impl MemberState {
             }
             &ChainRecord::SetForgottenIndex(index) => self.chain.forgotten_index = Some(index),
             ChainRecord::ResumeRollback => self.resume_rollback(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::encoding::{decode, encode};
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, MerkleTree};
+
+    use super::*;
+    use crate::state::{HistorySink, Record};
+
+    #[test]
+    fn decoded_advance_of_a_bundle_equals_that_of_its_heads() {
+        let network = TestNetwork::new(4, 100);
+        let mut cut = Cut::new(&network.membership);
+        let payments: [(u32, &[_]); 4] =
+            [(1, &[]), (1, &[(AccountId(2), 5)]), (1, &[(AccountId(3), 7)]), (2, &[])];
+        let batches =
+            payments.map(|(payer, rows)| Arc::new(network.pay(&mut cut, AccountId(payer), rows)));
+        let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
+        let mut certificate =
+            Certificate::clone(&cut.get_head(AccountId(2)).unwrap().certified.certificate);
+        certificate.root = tree.root();
+        let heads = Head::create_all(&batches, &certificate.into(), &tree);
+        let certified = Vec::from_iter(batches.into_iter().zip(heads));
+        for (batch_count, expected_compact) in [(4, true), (3, false)] {
+            let batches = &certified[..batch_count];
+            let shortest = ChainRecord::create_advance(Vec::new(), batches);
+            assert_eq!(matches!(shortest, ChainRecord::ApplyBundle { .. }), expected_compact);
+            let full = ChainRecord::Advance { entries: Vec::new(), batches: batches.to_vec() };
+            let [actual, expected] = [shortest, full].map(|record| {
+                let mut state = MemberState::new(&network.membership, AccountId(0));
+                let decoded: Record = decode(&encode(&Record::from(record))).unwrap();
+                state.apply(&decoded, &mut HistorySink::Discard);
+                state.encode_snapshot(Default::default())
+            });
+            assert_eq!(actual, expected);
         }
     }
 }

@@ -18,9 +18,20 @@ impl MemberState {
     ) {
         let get_locks = |run: &[AccountId]| &self.get_locked_chain(run[0]).batches[..run.len()];
         let batches = Vec::from_iter(payers.chunk_by(PartialEq::eq).flat_map(get_locks).cloned());
+        self.apply_bundle_batches(certificate, &batches, heads, observer);
+    }
+
+    /// Applies the `batches` of a whole bundle, and derives their `heads` if those are empty.
+    pub(crate) fn apply_bundle_batches(
+        &mut self,
+        certificate: &Arc<Certificate>,
+        batches: &[Arc<Batch>],
+        heads: &[Arc<Head>],
+        observer: &mut ChainObserver<'_>,
+    ) {
         let heads = if heads.is_empty() {
             let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
-            Head::create_all(&batches, certificate, &tree)
+            Head::create_all(batches, certificate, &tree)
         } else {
             heads.to_vec()
         };

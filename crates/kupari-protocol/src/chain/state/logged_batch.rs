@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Batch, StoredBatch};
+use kupari_types::{Batch, Cut, StoredBatch};
 
 use crate::state::MemberState;
 
@@ -18,6 +18,25 @@ pub(crate) enum LoggedBatch {
 }
 
 impl LoggedBatch {
+    /// Restores the batches of a bundle, in which each payer's first extends its head in `cut`.
+    pub(crate) fn expand_bundle(logged_batches: &[Self], cut: &Cut) -> Vec<Arc<Batch>> {
+        let mut batches = Vec::<Arc<Batch>>::with_capacity(logged_batches.len());
+        for logged in logged_batches {
+            let batch = match logged {
+                Self::Whole(batch) => batch.clone(),
+                Self::Compact(compact) => {
+                    let payer = compact.payer();
+                    let start = batches.iter().rposition(|batch| batch.header().payer != payer);
+                    let ancestors = batches[start.map_or(0, |index| index + 1)..].iter();
+                    let parent = cut.get_tip(payer).append_checked(ancestors.map(Arc::as_ref));
+                    compact.expand_after(&parent).into()
+                }
+            };
+            batches.push(batch);
+        }
+        batches
+    }
+
     pub(crate) fn to_batch(&self, state: &MemberState) -> Arc<Batch> {
         match self {
             Self::Whole(batch) => batch.clone(),
