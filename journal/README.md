@@ -59,6 +59,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The simulator, and what it found](decisions/simulator.md)
 - [Statements in the member's history](decisions/statements-in-the-history.md)
 - [Storage](decisions/storage.md)
+- [Which computations leave the protocol thread](decisions/tasks.md)
 - [Transport and runtime](decisions/transport.md)
 - [Trusting files, and freezing a release](decisions/trusting-files.md)
 - [The collapse on uneven links](decisions/uneven-links.md)
@@ -72,6 +73,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The speed of a catch-up](measurements/catch-up.md)
 - [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
 - [What the new fault handling costs](measurements/cost-of-fault-handling.md)
+- [What a bundle costs a node](measurements/cost-per-bundle.md)
 - [The size of the history](measurements/history-size.md)
 - [Losing the ledger's disk at peak load](measurements/ledger-disk-loss-at-peak.md)
 - [Many machines](measurements/many-machines.md)
