@@ -142,8 +142,6 @@ impl Leader {
 
     pub fn set_time(&mut self, now: Time) {
         self.step.now = now;
-        let lag_ms = self.step.gate.get_lag_ms(now.monotonic_ms);
-        self.aggregation.pacemaker.handle_lag(now.monotonic_ms, lag_ms);
     }
 
     pub fn get_deadline_ms(&self, replica: &Replica, applied_index: u64) -> u64 {

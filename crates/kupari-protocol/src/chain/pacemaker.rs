@@ -36,8 +36,6 @@ pub(crate) const MIN_SLOT_MS: u64 = 100;
 pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 /// Short enough for a payer to be back within 5 s of the end of an outage.
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
-/// The peak of the member's own lag halves in this time.
-const LAG_HALF_LIFE_MS: u64 = 1_000;
 /// The aggregators whose rounds bound the round time: the latest, and three before it.
 const ROUND_SOURCE_COUNT: usize = 4;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
@@ -84,9 +82,6 @@ pub(crate) struct Pacemaker {
     rounds_by_aggregator: VecDeque<(AccountId, Estimate)>,
     /// The time in which this member's nodes commit a record.
     commit: Estimate,
-    /// The longest that a recent commit has taken so far, and when that was set or halved.
-    peak_lag_ms: u64,
-    peak_changed_ms: u64,
     round_trips: RoundTrips,
     ticking_until_ms: u64,
     busy_until_ms: u64,
@@ -103,8 +98,6 @@ impl Pacemaker {
             round: Estimate { value_us: 2 * min_interval_us },
             rounds_by_aggregator: VecDeque::new(),
             commit: Estimate::default(),
-            peak_lag_ms: 0,
-            peak_changed_ms: 0,
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
             busy_until_ms: 0,
@@ -142,22 +135,6 @@ impl Pacemaker {
         self.commit.add_sample(duration_ms);
     }
 
-    /// Notes that a commit of this member has taken `lag_ms` so far.
-    pub fn handle_lag(&mut self, now_ms: u64, lag_ms: u64) {
-        let halving_count = (now_ms - self.peak_changed_ms) / LAG_HALF_LIFE_MS;
-        self.peak_lag_ms >>= halving_count.min(u64::from(u64::BITS - 1));
-        if halving_count > 0 || lag_ms > self.peak_lag_ms {
-            (self.peak_lag_ms, self.peak_changed_ms) =
-                (self.peak_lag_ms.max(lag_ms.min(MAX_ROUND_MS)), now_ms);
-        }
-    }
-
-    /// Returns the round time on which timeouts rest. When an overload begins, a member sees it in its own
-    /// commits before any round has ended, and no aggregator can fake that.
-    fn get_tolerated_round_ms(&self) -> u64 {
-        self.get_round_ms().max(2 * self.peak_lag_ms)
-    }
-
     pub fn set_round_trips(&mut self, round_trips: RoundTrips) {
         self.round_trips = round_trips;
     }
@@ -185,13 +162,13 @@ impl Pacemaker {
     /// Returns how long a batch or a bundle may be uncertified before its aggregator has failed. A batch may
     /// miss a tick, and its bundle may need a reduction.
     pub fn get_timeout_ms(&self) -> u64 {
-        let path_ms = self.round_trips.quorum_ms + 3 * self.get_tolerated_round_ms();
+        let path_ms = self.round_trips.quorum_ms + 3 * self.get_round_ms();
         self.get_min_timeout_ms().max(2 * self.get_interval_ms() + path_ms)
     }
 
     /// Returns how long an aggregator that has a batch may send nothing before it has failed.
     pub fn get_silence_timeout_ms(&self) -> u64 {
-        let path_ms = self.round_trips.quorum_ms + 2 * self.get_tolerated_round_ms();
+        let path_ms = self.round_trips.quorum_ms + 2 * self.get_round_ms();
         (self.get_min_timeout_ms() * 3 / 4).max(self.get_interval_ms() + path_ms)
     }
 
@@ -266,17 +243,6 @@ mod tests {
     fn run_rounds(pacemaker: &mut Pacemaker, aggregator: u32, round_ms: u64) -> u64 {
         (0..50).for_each(|_| pacemaker.handle_round(AccountId(aggregator), round_ms));
         pacemaker.get_round_ms()
-    }
-
-    #[test]
-    fn timeouts_follow_the_own_lag_at_once_and_recover() {
-        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
-        let (timeout_ms, interval_ms) = (pacemaker.get_timeout_ms(), pacemaker.get_interval_ms());
-        pacemaker.handle_lag(5_000, 400);
-        assert!(pacemaker.get_silence_timeout_ms() > 1_600 && pacemaker.get_timeout_ms() > 2_400);
-        assert_eq!(pacemaker.get_interval_ms(), interval_ms);
-        pacemaker.handle_lag(8_000, 0);
-        assert_eq!(pacemaker.get_timeout_ms(), timeout_ms);
     }
 
     #[test]

@@ -69,9 +69,8 @@ pub(crate) struct Gate {
     flush_deadline_ms: u64,
     /// Whether `records` have an event that the clock cannot date yet. They stay queued meanwhile.
     pub is_awaiting_timestamp: bool,
-    /// The log entries of this term that are not applied to the committed state yet: the index, the time of
-    /// the append, and the records.
-    unapplied: VecDeque<(u64, u64, Vec<Record>)>,
+    /// The log entries of this term that are not applied to the committed state yet, decoded.
+    unapplied: VecDeque<(u64, Vec<Record>)>,
     waiting: Vec<Waiting>,
 }
 
@@ -160,7 +159,7 @@ impl Gate {
             (replica.get_last_index(), replica.request_round())
         } else {
             let index = replica.append(encode(&self.records).into());
-            self.unapplied.push_back((index, now_ms, std::mem::take(&mut self.records)));
+            self.unapplied.push_back((index, std::mem::take(&mut self.records)));
             (index, 0)
         };
         self.waiting.extend(self.actions.drain(..).map(|action| Waiting { action, index, round }));
@@ -168,7 +167,7 @@ impl Gate {
 
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
-        self.unapplied.pop_front_if(|(first, ..)| *first == index).map(|(.., records)| records)
+        self.unapplied.pop_front_if(|(first, _)| *first == index).map(|(_, records)| records)
     }
 
     #[cfg(test)]
@@ -179,11 +178,6 @@ impl Gate {
     /// Returns the number of entries that are in the log but not committed.
     pub fn get_backlog(&self) -> usize {
         self.unapplied.len()
-    }
-
-    /// Returns how long the oldest such entry has been in the log, or 0.
-    pub fn get_lag_ms(&self, now_ms: u64) -> u64 {
-        self.unapplied.front().map_or(0, |&(_, appended_ms, _)| now_ms - appended_ms)
     }
 
     pub fn has_releasable_action(&self, replica: &Replica, applied_index: u64) -> bool {
