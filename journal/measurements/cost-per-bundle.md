@@ -47,7 +47,9 @@ A member that got a certificate before it had locked the bundle logged each full
 ## The retry storm
 
 With bundles on a timer, the first rounds of a load exceeded the timeouts of the idle network. Payers moved to backup slots and solo rounds, and the bundles of
-many aggregators sustained the overload. A member now stretches its timeouts as soon as its own commits lag, which no aggregator can fake.
+many aggregators sustained the overload. One remedy stretches a member's timeouts as soon as its own commits lag, which no aggregator can fake.
+It is the commit "Stretch a payer's timeouts with its own commit lag", and was **reverted**: seed 3 of `uneven_networks_recover_from_overload_and_outage` then ended
+with a backlog, for a reason that was not found.
 
 300 members as 750 nodes on 32 cores, with UUIDs as ids, for 12 s at each rate. The last two rows alternated. No run had a violation.
 
