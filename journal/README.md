@@ -39,6 +39,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A retry that paid twice, and answers that were too early](decisions/linearizability.md)
 - [Links in the simulator](decisions/link-model.md)
 - [Load from several machines, and a directory per host](decisions/load-machines.md)
+- [Long histories](decisions/long-histories.md)
 - [The member as a state machine, and the holes found while designing it](decisions/member-state-machine.md)
 - [A leader that is resumed from a memory snapshot](decisions/memory-snapshots.md)
 - [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)

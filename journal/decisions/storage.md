@@ -52,6 +52,8 @@ And two starts in a row that each stopped before their sync left neither generat
 
 ## The history index
 
+[Sorted runs of fingerprints](long-histories.md) have since replaced this design.
+
 A busy payer looks up each new id, which is almost always missing, among tens of millions, with a few MB of memory.
 `examples/history_benchmark.rs` uses random 32-byte ids. The redb variant is in commit 890f338. One run each.
 

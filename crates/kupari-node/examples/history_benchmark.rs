@@ -5,7 +5,7 @@
 //! warm and with a cold page cache. It reads `/proc`.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -88,10 +88,16 @@ fn load_payments(directory: &Path, payment_count: u64) -> Result<()> {
         "CPU µs per payment: lookup {lookup_us:.2}, append {append_us:.2}, other threads {background_us:.2}"
     );
     let history_bytes = history.get_end().offset;
-    let state = encode(&history.get_end()).into();
+    // Without the marker and the version, a start would migrate the snapshot and scan the history.
+    let state = encode(&(u64::MAX, 8u32, history.get_end())).into();
     let snapshot = Some(Snapshot { position: Position::default(), state });
-    log.start(|result| assert!(result.is_ok(), "{result:?}"))?
-        .submit(vec![Write::Replace { snapshot, entries: Vec::new() }]);
+    let (sender, results) = mpsc::channel();
+    let log = log.start(move |result| drop(sender.send(result)))?;
+    // A start verifies the history between the last two snapshots.
+    for _ in 0..2 {
+        log.submit(vec![Write::Replace { snapshot: snapshot.clone(), entries: Vec::new() }]);
+        results.recv()??;
+    }
     // Lets the last merges finish.
     let mut written_bytes = 0;
     while std::mem::replace(&mut written_bytes, read_counter("io", "wchar:")?) != written_bytes {
