@@ -120,8 +120,10 @@ impl Simulation {
         let withheld_count = client.payments.iter().filter(|payment| is_withheld(payment)).count();
         let is_blocked = withheld_count >= self.config.tuning.max_queued_payments;
         for (index, payment) in client.payments.iter().enumerate().filter(|_| !is_blocked) {
+            // An atomic group waits for each of its payments.
+            let mut group_indexes = client.list_atomic_indexes(index).into_iter();
             require!(
-                payment.is_finished() || is_withheld(payment),
+                payment.is_finished() || group_indexes.any(|it| is_withheld(&client.payments[it])),
                 Progress,
                 "member {member} has {payment:?}"
             );

@@ -41,7 +41,7 @@ fn create_admin_request(operation: Operation) -> Request {
 
 impl Client {
     /// Returns the payments that are paid together with the one at `index`, and that one.
-    pub(super) fn list_atomic_indexes(&self, index: usize) -> Vec<usize> {
+    pub fn list_atomic_indexes(&self, index: usize) -> Vec<usize> {
         let Some(group) = self.payments[index].request.options.get_group() else {
             return vec![index];
         };
