@@ -61,6 +61,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Statements in the member's history](decisions/statements-in-the-history.md)
 - [Storage](decisions/storage.md)
 - [Which computations leave the protocol thread](decisions/tasks.md)
+- [Ticks, collectors, backup slots and reductions](decisions/ticks-and-backup-slots.md)
 - [Transport and runtime](decisions/transport.md)
 - [Trusting files, and freezing a release](decisions/trusting-files.md)
 - [The collapse on uneven links](decisions/uneven-links.md)

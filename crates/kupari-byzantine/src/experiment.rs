@@ -11,11 +11,11 @@ use kupari_devnet::{
 use kupari_files::write_json;
 use kupari_node::clock::read_unix_time_ms;
 use kupari_protocol::{Tuning, rank_aggregators, rank_relays};
-use kupari_sim::Behavior;
+use kupari_sim::{Behavior, Scenario};
 use tempfile::TempDir;
 
 use crate::evidence::Evidence;
-use crate::plan::{PLAN_FILE, Plan, assign_behaviors, list_behaviors};
+use crate::plan::{PLAN_FILE, Plan, assign_behaviors, assign_scenario, list_behaviors};
 
 /// The time allowed for the start of each member, before the turn of `--first-aggregators`.
 const STARTUP_MS_PER_MEMBER: u64 = 100;
@@ -37,6 +37,9 @@ pub struct Args {
     /// members count toward --byzantine.
     #[arg(long, value_name = "LIST", value_delimiter = ',', hide_possible_values = true)]
     first_aggregators: Vec<Behavior>,
+    /// An attack on finality, which chooses the Byzantine members and what they do.
+    #[arg(long, value_enum, conflicts_with_all = ["attacks", "first_aggregators"])]
+    scenario: Option<Scenario>,
     /// Bundles per second that each `flood` member sends to every honest member.
     #[arg(long, default_value_t = 2)]
     bundle_rate: u32,
@@ -134,10 +137,18 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
     let first_relays = [read_unix_time_ms(), load_end_ms + RELAY_RANKING_MARGIN_MS]
         .map(|unix_ms| rank_relays(devnet.membership(), unix_ms).into_iter().take(2));
     let first_relays = Vec::from_iter(first_relays.into_iter().flatten());
-    let behaviors =
-        assign_behaviors(ranking, &first_relays, count, first_aggregators, attacks, *seed);
-    let plan =
-        Plan { behaviors, bundle_rate: *bundle_rate, request_rate: *request_rate, seed: *seed };
+    let behaviors = match args.scenario {
+        Some(scenario) => assign_scenario(ranking, count, scenario, *seed),
+        None => assign_behaviors(ranking, &first_relays, count, first_aggregators, attacks, *seed),
+    };
+    let load_times_ms = turn * rotation_ms..load_end_ms + 1;
+    let plan = Plan {
+        behaviors,
+        bundle_rate: *bundle_rate,
+        request_rate: *request_rate,
+        seed: *seed,
+        load_times_ms,
+    };
     Ok((plan, turn * rotation_ms))
 }
 
@@ -151,7 +162,7 @@ async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u
     tracing::info!("starting {} members, {} of them Byzantine", args.members, plan.behaviors.len());
     devnet.start_external_members("member")?;
     devnet.up().await?;
-    if !args.first_aggregators.is_empty() {
+    if !args.first_aggregators.is_empty() || args.scenario.is_some() {
         match first_turn_ms.checked_sub(read_unix_time_ms()) {
             Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
             None => tracing::warn!(

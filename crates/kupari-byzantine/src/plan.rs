@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_sim::Behavior::{self, *};
+use kupari_sim::Scenario;
 use kupari_types::{AccountId, MemberSet};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -35,6 +36,8 @@ pub struct Plan {
     /// Requests per second from each member with [`FloodRequests`].
     pub request_rate: u32,
     pub seed: u64,
+    /// The Unix times of the load, if it starts as planned.
+    pub load_times_ms: std::ops::Range<u64>,
 }
 
 impl Plan {
@@ -72,4 +75,18 @@ pub fn assign_behaviors(
     let behaviors =
         first_aggregators.iter().map(|&behavior| vec![behavior]).chain((0..).map(deal_behaviors));
     ranking.iter().map(|member| member.0 as u16).zip(behaviors).take(byzantine_count).collect()
+}
+
+/// Gives the behaviors of `scenario` to the members of `ranking` that have its hostile turns, and to random later ones.
+pub fn assign_scenario(
+    ranking: Vec<AccountId>,
+    byzantine_count: usize,
+    scenario: Scenario,
+    seed: u64,
+) -> BTreeMap<u16, Vec<Behavior>> {
+    let members =
+        scenario.select_members(ranking, |_| true, &mut Xoshiro256PlusPlus::seed_from_u64(seed));
+    let members =
+        members.into_iter().take(scenario.get_byzantine_count(byzantine_count)).enumerate();
+    members.map(|(index, member)| (member.0 as u16, scenario.list_behaviors(index))).collect()
 }

@@ -64,6 +64,7 @@ pub struct Report {
     pub worst_window_p99_ms: f64,
     pub worst_payer_p99_ms: f64,
     pub worst_payer: usize,
+    pub worst_payer_window_p99_ms: f64,
     pub window_p99_ms: Vec<f64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub groups: Vec<GroupReport>,
@@ -100,6 +101,7 @@ impl Report {
         let mut group_samples = GroupSamples::new(groups, history.members.len());
         let (mut offline, mut end_us) = (Vec::new(), duration_us.max(1));
         let outcomes = Outcomes::new(history);
+        let mut payer_windows = std::collections::BTreeMap::<_, Vec<_>>::new();
         for (index, (payment, outcome)) in payments.iter().zip(&outcomes.payments).enumerate() {
             match outcome.arrival_us {
                 Some(_) => report.saved_count += 1,
@@ -125,6 +127,7 @@ impl Report {
                 let window = (payment.offset_us / WINDOW_US).min(window_count - 1);
                 windows[window as usize].push(finality_us);
                 payers[usize::from(payment.payer)].push(finality_us);
+                payer_windows.entry((payment.payer, window)).or_default().push(finality_us);
                 group_samples.add_payment(payment.payer, payment.payee, finality_us);
             }
             end_us = end_us.max(outcome.arrival_us.unwrap_or(0));
@@ -137,6 +140,8 @@ impl Report {
         let payer_p99s = payers.into_iter().map(|mut it| Percentiles::new(&mut it).p99).enumerate();
         (report.worst_payer, report.worst_payer_p99_ms) =
             payer_p99s.max_by(|left, right| left.1.total_cmp(&right.1)).unwrap_or_default();
+        let window_p99s = payer_windows.values_mut().map(|window| Percentiles::new(window).p99);
+        report.worst_payer_window_p99_ms = window_p99s.fold(0.0, f64::max);
         report.finality_ms = Percentiles::new(&mut windows.concat());
         report.groups = group_samples.into_reports();
         report
@@ -206,10 +211,15 @@ impl fmt::Display for Report {
         )?;
         write_row("throughput", format!("{:.0} saved/s", self.saved_per_second))?;
         write_row("finality", self.finality_ms.to_string())?;
-        let [window, payer] = [self.worst_window_p99_ms, self.worst_payer_p99_ms].map(format_ms);
+        let [window, payer, both] =
+            [self.worst_window_p99_ms, self.worst_payer_p99_ms, self.worst_payer_window_p99_ms]
+                .map(format_ms);
         write_row(
             "worst p99",
-            format!("{window} in a 10 s window, {payer} for payer {}", self.worst_payer),
+            format!(
+                "{window} in a 10 s window, {payer} for payer {}, {both} for a payer in a window",
+                self.worst_payer
+            ),
         )?;
         self.groups.iter().try_for_each(|group| write_row("group", group.to_string()))?;
         if self.offline_count > 0 {

@@ -7,12 +7,16 @@
 mod attacks;
 mod corrupter;
 mod corruption;
+mod scenario;
 mod seals;
+mod spoiler;
 
 use kupari_types::AccountId;
 
 pub(crate) use self::attacks::Adversary;
 pub use self::corrupter::{Corrupter, Observations, is_censored};
+pub use self::scenario::Scenario;
+pub use self::spoiler::Spoiler;
 use crate::simulation::Simulation;
 
 /// One way in which a member deviates from the protocol.
@@ -78,9 +82,27 @@ pub enum Behavior {
     LieAboutTime,
     /// Repeats cheap requests for costly answers. Only a process does: the simulator has no costs.
     FloodRequests,
+    /// Gives honest members no share, shard or repair.
+    WithholdService,
+    /// Releases its certificates just before payers would give up.
+    DelayCertificates,
+    /// Shows its bundles and certificates only to the fewest honest members that make a quorum with its accomplices.
+    ServeMinority,
+    /// Sends its bundles to half of the members, and no certificate.
+    LockAtHalf,
+    /// Has every other batch of its own certified out of most members' sight, and submits the child.
+    HideParents,
+    /// Names honest payers that it claims to be unable to endorse, instead of sending its share.
+    ObjectWithoutProof,
+    /// Has two honest members lock one header, and submits another at that index.
+    SpoilBundles,
+    /// Submits its batches to random members, so that each of them sends a bundle.
+    FillSlots,
 }
 
 impl Behavior {
+    /// The members to which [`Behavior::FillSlots`] repeats each submission.
+    pub const FILLED_SLOT_COUNT: usize = 10;
     /// The behaviors that the simulator runs.
     pub(crate) const ALL: &[Self] = &[
         Self::Silence,

@@ -26,7 +26,7 @@ mod report;
 mod scenarios;
 mod simulation;
 
-pub use byzantine::{Behavior, Corrupter, Observations, is_censored};
+pub use byzantine::{Behavior, Corrupter, Observations, Scenario, Spoiler, is_censored};
 pub use config::Config;
 pub use links::NetworkPreset;
 pub use load::{LoadOptions, check_recovery, measure_load};

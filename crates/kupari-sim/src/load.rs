@@ -4,6 +4,7 @@
 //! which lets 300 members run at thousands of payments per second. Computation takes the time
 //! that `cpu` models.
 
+mod attacks;
 mod cpu;
 mod runs;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
 use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
+use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
 use self::cpu::{Cores, SYNC_US, compute_step_us};
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::workload::{Finality, Payment, Workload};
@@ -57,6 +59,7 @@ struct Member {
     sync_end_ms: u64,
     /// Whether a step waits for a core or runs on one.
     is_scheduled: bool,
+    clock_error_ms: i64,
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
@@ -72,6 +75,7 @@ struct LoadSimulation {
     /// Payments per second.
     rate: u64,
     rewriter: Option<MessageRewriter>,
+    adversary: Option<LoadAdversary>,
     links: Links<PeerMessage>,
     /// A member's index is also its host's.
     members: Vec<Member>,
@@ -114,6 +118,7 @@ impl LoadSimulation {
                 replicated_ms: 0,
                 sync_end_ms: 0,
                 is_scheduled: false,
+                clock_error_ms: 0,
                 cursor: Cursor::default(),
                 feed_request_id: None,
             }
@@ -121,6 +126,7 @@ impl LoadSimulation {
         let mut simulation = Self {
             rate: 0,
             rewriter: None,
+            adversary: None,
             members: membership.registry.accounts().map(create_member).collect(),
             links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
             ledger: MemoryLedger::new(membership.clone(), get_ledger_keys()),
@@ -182,6 +188,7 @@ impl LoadSimulation {
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
             }
+            self.run_adversary();
             self.run_members();
             self.now_ms += 1;
         }
@@ -257,7 +264,8 @@ impl LoadSimulation {
 
     fn start_step(&mut self, index: usize) {
         let _span = tracing::info_span!("at", ms = self.now_ms, member = index).entered();
-        let (member, now) = (&mut self.members[index], create_time(self.now_ms));
+        let (member, mut now) = (&mut self.members[index], create_time(self.now_ms));
+        now.unix_ms = now.unix_ms.saturating_add_signed(member.clock_error_ms);
         let input_count = member.inbox.len();
         let result = member.inbox.drain(..).try_for_each(|input| member.node.handle(now, input));
         result.and_then(|()| member.node.advance(now)).expect("a history in memory cannot fail");
@@ -319,7 +327,9 @@ impl LoadSimulation {
                 let Ok(Response::Events { events, .. }) = result else { return };
                 for event in events {
                     member.cursor = event.cursor;
-                    if let EventBody::Received { remittance: Some(remittance), .. } = event.body {
+                    if let EventBody::Received { remittance: Some(remittance), .. } = event.body
+                        && !remittance.id.starts_with(HOSTILE_ID_PREFIX)
+                    {
                         self.workload.record_event(self.now_ms, &remittance);
                         self.links.occupy_uplink(index, PAYEE_API_BYTES);
                     }
@@ -336,19 +346,28 @@ impl LoadSimulation {
         recipients: impl IntoIterator<Item = usize>,
         message: &PeerMessage,
     ) {
+        self.observe_message(from, message);
         let original_bytes = get_encoded_size(message);
         for to in recipients {
-            let sent = match &mut self.rewriter {
-                Some(rewrite) => {
-                    rewrite(from, to, message.clone()).map(|sent| (get_encoded_size(&sent), sent))
-                }
-                None => Some((original_bytes, message.clone())),
-            };
-            if let Some((byte_count, sent)) = sent {
-                tracing::debug!(to, byte_count, name = sent.get_traffic().name);
-                self.links.send_message([from, to], sent.get_traffic(), byte_count, sent);
+            if self.rewriter.is_none() && self.adversary.is_none() {
+                self.links.send_message(
+                    [from, to],
+                    message.get_traffic(),
+                    original_bytes,
+                    message.clone(),
+                );
+                continue;
             }
+            let sent = match &mut self.rewriter {
+                Some(rewrite) => rewrite(from, to, message.clone()),
+                None => self.apply_attacks([from, to], message.clone()),
+            };
+            sent.into_iter().for_each(|sent| self.transmit_message([from, to], sent));
         }
+    }
+
+    fn transmit_message(&mut self, hosts: [usize; 2], message: PeerMessage) {
+        self.links.send_message(hosts, message.get_traffic(), get_encoded_size(&message), message);
     }
 
     fn compute_finality(&self, is_selected: impl Fn(&Payment) -> bool) -> Finality {

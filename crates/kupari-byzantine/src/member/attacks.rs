@@ -9,7 +9,7 @@ use kupari_protocol::message::{
     ReceiptQuery,
 };
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
-use kupari_sim::Behavior;
+use kupari_sim::{Behavior, Spoiler};
 use kupari_types::{AccountId, Batch, Cut, Digest, MemberSet, PaymentList, Remittance, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -22,7 +22,6 @@ const PAYMENT_INTERVAL_MS: u64 = 1_000;
 const PROPOSAL_INTERVAL_MS: u64 = 2_000;
 /// More than all deposits of a devnet.
 const OVERDRAFT_AMOUNT: u64 = u64::MAX / 2;
-const FLOOD_BATCH_COUNT: usize = 3;
 /// Requests go to the honest aggregators of this many turns, from the current one.
 const REQUEST_TARGET_COUNT: usize = 2;
 
@@ -49,6 +48,8 @@ pub(super) struct Attacker {
     proposals: Vec<Proposal>,
     /// The latest batch that a core of this member signed.
     own_batch: Option<Arc<Batch>>,
+    /// On the Unix clock.
+    spoiler: Spoiler,
 }
 
 impl Attacker {
@@ -58,8 +59,9 @@ impl Attacker {
         let payee = later_members.chain(coalition.iter()).next().unwrap_or(setup.member);
         let behaviors = &plan.behaviors[&(setup.member.0 as u16)];
         // A core's payment would conflict with the proposals.
-        let has_proposals =
-            behaviors.contains(&Behavior::Equivocate) || behaviors.contains(&Behavior::Overdraw);
+        let has_proposals = [Behavior::Equivocate, Behavior::Overdraw, Behavior::SpoilBundles]
+            .iter()
+            .any(|it| behaviors.contains(it));
         Self {
             payee,
             ranking: rank_aggregators(&setup.membership),
@@ -76,6 +78,7 @@ impl Attacker {
             next_proposal_ms: 0,
             proposals: Vec::new(),
             own_batch: None,
+            spoiler: Spoiler::new(rand::random_range(plan.load_times_ms.clone())),
             setup,
         }
     }
@@ -103,6 +106,13 @@ impl Attacker {
 
     /// Records each time that the twins sign different headers at one index.
     pub fn observe_own_message(&mut self, links: &mut Links, message: &PeerMessage) {
+        if links.has_behavior(Behavior::FillSlots)
+            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
+        {
+            let targets = self.honest_members.sample(&mut links.rng, Behavior::FILLED_SLOT_COUNT);
+            links.send_unchanged(targets.copied(), message);
+            links.log.record_attack(Behavior::FillSlots);
+        }
         if let PeerMessage::Aggregation(AggregationMessage::Submit(batch)) = message
             && batch.header().payer == self.setup.member
             && let Some(previous) = self.own_batch.replace(batch.clone())
@@ -140,6 +150,21 @@ impl Attacker {
                 self.propose_payments(cut, links, Behavior::Equivocate, &[1, 2]);
             } else if links.has_behavior(Behavior::Overdraw) {
                 self.propose_payments(cut, links, Behavior::Overdraw, &[OVERDRAFT_AMOUNT]);
+            }
+        }
+        if links.has_behavior(Behavior::SpoilBundles) {
+            let honest_members = self.list_honest_aggregators(now, links);
+            let Setup { membership, member, keys, .. } = &*self.setup;
+            let (chain, signer) = ((membership.as_ref(), cut), (*member, keys.as_ref() as _));
+            for (to, message) in self.spoiler.poll_messages(
+                now.unix_ms,
+                chain,
+                signer,
+                &honest_members,
+                &mut links.rng,
+            ) {
+                links.send_unchanged([to], &message);
+                links.log.record_attack(Behavior::SpoilBundles);
             }
         }
         if links.has_behavior(Behavior::Flood) {
@@ -182,18 +207,23 @@ impl Attacker {
 
     /// Sends a new, valid bundle of batches that honest members signed lately.
     fn propose_seen_batches(&self, links: &mut Links) {
-        let seen = &links.observations.batches;
-        let recent = &seen[seen.len().saturating_sub(self.honest_members.len())..];
-        let mut batches: Vec<_> =
-            recent.sample(&mut links.rng, FLOOD_BATCH_COUNT).cloned().collect();
-        batches.sort_by_key(|batch| batch.header().payer);
-        batches.dedup_by_key(|batch| batch.header().payer);
-        if !batches.is_empty() {
-            let message =
-                PeerMessage::Aggregation(AggregationMessage::Bundle(Arc::new(Bundle { batches })));
+        if let Some(bundle) =
+            links.observations.sample_bundle(self.honest_members.len(), &mut links.rng)
+        {
+            let message = AggregationMessage::Bundle(bundle).into();
             links.send_unchanged(self.honest_members.iter().copied(), &message);
             links.log.record_attack(Behavior::Flood);
         }
+    }
+
+    /// Returns the honest members in the order of their turns, from the current one.
+    fn list_honest_aggregators(&self, now: Time, links: &Links) -> Vec<AccountId> {
+        let mut members = self.ranking.clone();
+        members.rotate_left(
+            (now.unix_ms / Tuning::default().rotation_ms) as usize % self.ranking.len(),
+        );
+        members.retain(|&member| links.is_honest(member));
+        members
     }
 
     /// Sends a small request with a large or costly answer to a member that payers depend on.
@@ -218,10 +248,8 @@ impl Attacker {
                 AggregationMessage::Submit(batch).into()
             }
         };
-        let turn = (now.unix_ms / Tuning::default().rotation_ms) as usize % member_count;
-        let aggregators = self.ranking.iter().copied().cycle().skip(turn);
         let index = links.rng.random_range(0..REQUEST_TARGET_COUNT);
-        let target = aggregators.filter(|&aggregator| links.is_honest(aggregator)).nth(index);
+        let target = self.list_honest_aggregators(now, links).get(index).copied();
         links.send_unchanged(target, &request);
         links.log.record_attack(Behavior::FloodRequests);
     }

@@ -96,7 +96,7 @@ impl Links {
             |&peer: &AccountId| recipient.map_or(peer != setup.member, |to| peer == to);
         for to in setup.membership.registry.accounts().filter(is_recipient) {
             let corrupted = match self.is_honest(to) {
-                true => self.corrupt_message(message.clone()),
+                true => self.corrupt_message(to, message.clone()),
                 false => Some((message.clone(), 0)),
             };
             let Some((sent, delay_ms)) = corrupted else { continue };
@@ -115,7 +115,11 @@ impl Links {
         self.delayed_frames.peek().map(|frame| frame.0.0)
     }
 
-    fn corrupt_message(&mut self, message: PeerMessage) -> Option<(PeerMessage, u64)> {
+    fn corrupt_message(
+        &mut self,
+        recipient: AccountId,
+        message: PeerMessage,
+    ) -> Option<(PeerMessage, u64)> {
         let shift_endorsement = |endorsement: &Endorsement, sign: i64| {
             let mut offset = self.share_offset;
             offset.0[0] ^= if sign < 0 { SIGN_BIT } else { 0 };
@@ -124,6 +128,7 @@ impl Links {
         };
         let mut corrupter = Corrupter {
             sender: self.setup.member,
+            recipient,
             behaviors: &self.behaviors,
             coalition: &self.coalition,
             observations: &self.observations,

@@ -205,19 +205,25 @@ impl Aggregator {
         if self.queue.is_empty() {
             self.ticker.cancel_tick();
         } else {
-            let is_idle = self.rounds.iter().all(|round| round.deadline_ms.is_none());
+            // A certificate in the loopback has yet to start the next wave.
+            let is_idle = self.rounds.iter().all(|round| round.deadline_ms.is_none())
+                && !step.loopback.iter().any(|it| {
+                    matches!(it, PeerMessage::Aggregation(AggregationMessage::Certificate { .. }))
+                });
             self.ticker.schedule_tick(
                 step,
                 pacemaker,
                 ranking,
                 is_idle,
                 !self.unanswered.is_empty(),
+                || self.queue.count_waiting_payers(),
             );
         }
-        // Without an answer, payers leave an aggregator that cannot bundle sooner.
+        // Without an answer, payers leave an aggregator that cannot bundle sooner. A wave needs no phase.
         let is_blocked = chain.get_endorsement_blocker(step).is_some();
+        let is_answered = !is_blocked && pacemaker.get_wave(step.now_ms()).is_none();
         for (payer, index) in
-            std::mem::take(&mut self.unanswered).into_iter().filter(|_| !is_blocked)
+            std::mem::take(&mut self.unanswered).into_iter().filter(|_| is_answered)
         {
             let report = self.ticker.create_report(step.now_ms());
             step.send(payer, AggregationMessage::Queued { index, report });

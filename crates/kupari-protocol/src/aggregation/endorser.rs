@@ -5,7 +5,7 @@ mod held;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Certificate, Digest, FairShare, Usage};
+use kupari_types::{AccountId, Certificate, Digest, FairShare, MemberSet, Usage};
 
 use self::held::HeldBundle;
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
@@ -37,6 +37,8 @@ const AGING_MS_PER_BATCH: u64 = 10;
 pub(crate) struct CertifiedBundle {
     pub aggregator: AccountId,
     pub bundle: Arc<Bundle>,
+    /// The payers with a batch that was not applied before. Anybody can pad a bundle with the others.
+    pub new_payers: MemberSet,
     pub received_ms: u64,
     pub certificate: VerifiedCertificate,
     pub change: CutChange,
@@ -214,6 +216,8 @@ impl Endorser {
             Some(verified) => verified,
             None => verify_certificate(&mut chain.verifier, certificate.clone())?,
         };
+        let new_batches = held.bundle.batches.iter().filter(|batch| !step.is_applied(batch));
+        let new_payers = new_batches.map(|batch| batch.header().payer).collect();
         let change = apply_bundle(step, chain, &held.bundle, &held.tree, &certificate)?;
         if !is_applied(step) {
             chain.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
@@ -221,6 +225,7 @@ impl Endorser {
         Ok(Some(CertifiedBundle {
             aggregator,
             bundle: held.bundle,
+            new_payers,
             received_ms: held.received_ms,
             certificate,
             change,

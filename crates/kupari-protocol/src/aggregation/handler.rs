@@ -178,16 +178,22 @@ impl Aggregation {
         self.collector.close_collection(&certificate.root);
         self.ranking.handle_certificate(step, aggregator);
         let (payer_count, round_ms) =
-            (certified.bundle.iter_chains().count(), step.now_ms() - certified.received_ms);
+            (certified.new_payers.len(), step.now_ms() - certified.received_ms);
         // Byzantine members can keep certifying their own batches through another aggregator. Their short
         // rounds would shrink the timeouts, and their signers would pass for honest ones.
-        let has_honest_payer = certified.bundle.find_batch(step.member).is_some()
+        let has_honest_payer = certified.new_payers.contains(step.member)
             || payer_count > step.membership.committee.fault_tolerance();
         let is_selected = aggregator == self.ranking.select_aggregator(step);
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
             self.pacemaker.handle_round(aggregator, round_ms);
-            self.pacemaker.handle_certificate(step.now_ms(), payer_count);
+            self.pacemaker.handle_certificate(
+                step.now_ms(),
+                payer_count,
+                is_selected
+                    || aggregator == step.member
+                    || payer_count > step.membership.committee.fault_tolerance(),
+            );
             self.relay.note_signers(&certificate.signers);
         }
         let sets_turn =

@@ -53,6 +53,10 @@ impl SubmissionQueue {
         self.chains.values().flat_map(BTreeMap::values).all(|queued| queued.is_sent)
     }
 
+    pub fn count_waiting_payers(&self) -> usize {
+        self.chains.values().filter(|chain| chain.values().any(|queued| !queued.is_sent)).count()
+    }
+
     /// Returns whether `batch` waits, or is in a bundle that is not late.
     pub fn contains(&self, batch: &Batch) -> bool {
         let queued =

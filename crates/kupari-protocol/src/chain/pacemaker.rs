@@ -9,13 +9,18 @@
 //! The interval is twice the part of a round that distance does not explain. When bundles come faster
 //! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
 //! rounds stop overlapping and it no longer grows.
+//!
+//! If a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
+//! its own. The network then runs in [waves](wave).
 
 pub(crate) mod ticks;
+mod wave;
 
 use std::collections::VecDeque;
 
 use kupari_types::AccountId;
 
+use self::wave::Wave;
 use crate::Tuning;
 
 /// A bundle of this many payers means that another follows at the next tick.
@@ -85,6 +90,7 @@ pub(crate) struct Pacemaker {
     round_trips: RoundTrips,
     ticking_until_ms: u64,
     busy_until_ms: u64,
+    wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
 }
@@ -101,6 +107,7 @@ impl Pacemaker {
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
             busy_until_ms: 0,
+            wave: Wave::default(),
             is_overloaded: false,
         }
     }
@@ -110,11 +117,20 @@ impl Pacemaker {
     /// An aggregator could lengthen its rounds, and with them the timeouts that are meant to catch it.
     /// So they count only as far as the member's own measurements or the previous aggregators confirm.
     pub fn get_round_ms(&self) -> u64 {
-        let local_ms = self.round_trips.quorum_ms + 3 * self.commit.get_ms() + ROUND_SLACK_MS;
+        let local_ms = self.round_trips.quorum_ms
+            + 3 * self.commit.get_ms()
+            + ROUND_SLACK_MS
+            + self.get_sharing_ms();
         let previous = self.rounds_by_aggregator.iter().skip(1);
         let previous_ms = previous.map(|(_, round)| round.get_ms()).min();
         let confirmed_ms = previous_ms.unwrap_or(2 * self.min_interval_ms);
         self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
+    }
+
+    /// Returns how long members may wait for each other's work, because they are near enough to share cores.
+    /// An idle network's rounds do not show it, and retries at the start of a load would multiply that load.
+    fn get_sharing_ms(&self) -> u64 {
+        (3 * self.min_interval_ms).saturating_sub(4 * self.round_trips.base_quorum_ms)
     }
 
     pub fn handle_round(&mut self, aggregator: AccountId, duration_ms: u64) {
@@ -139,13 +155,25 @@ impl Pacemaker {
         self.round_trips = round_trips;
     }
 
-    /// Returns the time between an aggregator's bundles under load.
-    pub fn get_interval_ms(&self) -> u64 {
+    /// Returns the part of a round that distance explains.
+    fn get_distance_ms(&self) -> u64 {
         let RoundTrips { base_quorum_ms, base_spare_quorum_ms, .. } = self.round_trips;
         // Byzantine members can make the second as long as they like.
-        let distance_ms = base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms);
-        let overload_ms = 2 * self.get_round_ms().saturating_sub(distance_ms);
-        let base_ms = self.min_interval_ms.max(DISTANT_INTERVAL_MS.min(base_quorum_ms * 5 / 4));
+        base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms)
+    }
+
+    /// Returns the latest wave, if many payers are active and a round is mostly work. An overloaded
+    /// member sees the certificates too late to follow it.
+    pub fn get_wave(&self, now_ms: u64) -> Option<&Wave> {
+        let is_mostly_work = self.get_round_ms() > 3 * self.get_distance_ms();
+        (is_mostly_work && !self.is_overloaded && now_ms < self.busy_until_ms).then_some(&self.wave)
+    }
+
+    /// Returns the time between an aggregator's bundles under load.
+    pub fn get_interval_ms(&self) -> u64 {
+        let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms());
+        let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
+        let base_ms = self.min_interval_ms.max(distant_ms);
         overload_ms.min(MAX_INTERVAL_MS).max(base_ms)
     }
 
@@ -163,13 +191,15 @@ impl Pacemaker {
     /// miss a tick, and its bundle may need a reduction.
     pub fn get_timeout_ms(&self) -> u64 {
         let path_ms = self.round_trips.quorum_ms + 3 * self.get_round_ms();
-        self.get_min_timeout_ms().max(2 * self.get_interval_ms() + path_ms)
+        (self.get_min_timeout_ms() + 4 * self.get_sharing_ms())
+            .max(2 * self.get_interval_ms() + path_ms)
     }
 
     /// Returns how long an aggregator that has a batch may send nothing before it has failed.
     pub fn get_silence_timeout_ms(&self) -> u64 {
         let path_ms = self.round_trips.quorum_ms + 2 * self.get_round_ms();
-        (self.get_min_timeout_ms() * 3 / 4).max(self.get_interval_ms() + path_ms)
+        (self.get_min_timeout_ms() * 3 / 4 + 3 * self.get_sharing_ms())
+            .max(self.get_interval_ms() + path_ms)
     }
 
     fn get_min_timeout_ms(&self) -> u64 {
@@ -182,8 +212,10 @@ impl Pacemaker {
         if self.is_overloaded && late_ms > 0 {
             return MAX_SLOT_MS;
         }
-        let slot_count =
-            self.get_interval_ms().max(self.round_trips.quorum_ms).div_ceil(MIN_SLOT_MS);
+        let slot_count = self
+            .get_interval_ms()
+            .max(self.round_trips.quorum_ms + self.get_sharing_ms())
+            .div_ceil(MIN_SLOT_MS);
         let doubling_count = (late_ms / self.get_timeout_ms()).min(8);
         ((MIN_SLOT_MS * slot_count.next_power_of_two()) << doubling_count).min(MAX_SLOT_MS)
     }
@@ -213,12 +245,15 @@ impl Pacemaker {
     }
 
     /// Notes a certified bundle of `payer_count` payers.
-    pub fn handle_certificate(&mut self, now_ms: u64, payer_count: usize) {
+    pub fn handle_certificate(&mut self, now_ms: u64, payer_count: usize, is_primary: bool) {
         if payer_count >= TICKING_PAYER_COUNT {
             self.ticking_until_ms = now_ms + 3 * self.get_interval_ms();
         }
         if payer_count >= BUSY_PAYER_COUNT {
             self.busy_until_ms = now_ms + self.get_timeout_ms();
+        }
+        if is_primary {
+            self.wave.start_next(now_ms, payer_count, self.get_round_ms());
         }
     }
 

@@ -11,11 +11,14 @@ use kupari_types::{AccountId, Batch, Header};
 
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
-use crate::chain::pacemaker::Pacemaker;
 use crate::chain::pacemaker::ticks::{TickReport, TickTracker};
+use crate::chain::pacemaker::{MAX_SLOT_MS, Pacemaker};
 use crate::chain::seals::is_chain_sealed;
 use crate::message::AggregationMessage;
 use crate::step::Step;
+
+/// An overloaded link can hardly send a bundle to everybody, so it makes only one attempt in this many.
+const OVERLOADED_SOLO_PERIOD: u32 = 4;
 
 /// The aggregator that has the outstanding batches.
 struct Primary {
@@ -55,6 +58,9 @@ pub(crate) struct Submitter {
     due_ms: Option<u64>,
     /// When the latest submitted batch was built.
     built_ms: u64,
+    /// The start of the latest wave that a step has seen, and whether that is this step.
+    wave_started_ms: u64,
+    is_wave_start: bool,
     is_solo_round_due: bool,
 }
 
@@ -81,6 +87,16 @@ impl Submitter {
         // A link that cannot carry the bundles cannot carry a window to every aggregator either.
         if pacemaker.is_overloaded() && !self.batches.is_empty() {
             return false;
+        }
+        if let Some(wave) = pacemaker.get_wave(now_ms) {
+            // A batch that is built between certificates costs a sync of its own, and misses the next bundle.
+            let is_overdue = self.batches.is_empty()
+                && step.poll_deadline(wave.started_ms + pacemaker.get_timeout_ms() / 3);
+            let is_wave_start =
+                self.is_wave_start && (self.batches.is_empty() || self.built_ms < wave.started_ms);
+            self.build_ms = None;
+            step.wake_at(pacemaker.get_busy_until_ms());
+            return is_wave_start || is_overdue;
         }
         let build_ms = *self.build_ms.get_or_insert_with(|| {
             let interval_ms = pacemaker.get_interval_ms();
@@ -152,6 +168,8 @@ impl Submitter {
         pacemaker: &Pacemaker,
         ranking: &mut Ranking,
     ) {
+        let started_ms = pacemaker.get_wave(step.now_ms()).map_or(0, |wave| wave.started_ms);
+        self.is_wave_start = std::mem::replace(&mut self.wave_started_ms, started_ms) != started_ms;
         self.drop_decided_batches(step);
         if self.batches.is_empty() {
             return;
@@ -199,6 +217,7 @@ impl Submitter {
         let decided_count = child.unwrap_or(self.batches.len());
         self.batches.drain(..decided_count);
         self.submitted_times_ms.drain(..decided_count);
+        self.is_wave_start |= self.batches.is_empty();
         self.backup
             .take_if(|backup| child.is_none() || backup.last_index <= cut.get_index(step.member));
         self.waiting_since_ms = step.now_ms();
@@ -255,9 +274,14 @@ impl Submitter {
         let time_ms = ranking.get_time_ms(step);
         let slot_start_ms = time_ms - time_ms % slot_ms;
         step.schedule(slot_ms - time_ms % slot_ms);
+        // After that many slots the aggregators are not the cause, and a thin link must be able to drain.
+        let is_useful = slot_ms < MAX_SLOT_MS && !pacemaker.is_overloaded();
         // Every aggregator that has the proof excludes such a payer.
         let is_excluded = chain.has_conflicting_headers(step, step.member);
-        if backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms) && !is_excluded {
+        if backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms)
+            && !is_excluded
+            && is_useful
+        {
             let owner = ranking.get_slot_owner(step, slot_start_ms);
             send_batches(step, owner, &self.batches);
         }
@@ -265,7 +289,9 @@ impl Submitter {
             backup.solo_round_count += 1;
             backup.solo_round_ms =
                 step.schedule(pacemaker.get_solo_round_delay_ms(backup.solo_round_count));
-            self.is_solo_round_due = true;
+            self.is_solo_round_due = is_excluded
+                || !pacemaker.is_overloaded()
+                || backup.solo_round_count.is_multiple_of(OVERLOADED_SOLO_PERIOD);
         }
     }
 }

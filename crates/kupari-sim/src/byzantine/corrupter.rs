@@ -6,7 +6,8 @@ use std::sync::Arc;
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::ClockMessage;
 use kupari_protocol::message::{
-    AggregationMessage, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality, Objection,
+    AggregationMessage, Bundle, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality,
+    Objection,
 };
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
@@ -19,6 +20,9 @@ use rand::{Rng, RngExt};
 
 use super::Behavior;
 use crate::faults::CLOCK_ERRORS_MS;
+
+/// Just within the shortest timeout, after a round on a uniform network.
+const CERTIFICATE_DELAY_MS: u64 = 250;
 
 /// What has reached the Byzantine members.
 #[derive(Default)]
@@ -52,6 +56,15 @@ impl Observations {
         self.bundles.drain(..self.bundles.len().saturating_sub(count));
     }
 
+    /// Returns a new, valid bundle of three of the latest `recent_count` batches.
+    pub fn sample_bundle(&self, recent_count: usize, rng: &mut impl Rng) -> Option<Arc<Bundle>> {
+        let recent = &self.batches[self.batches.len().saturating_sub(recent_count)..];
+        let mut batches = Vec::from_iter(recent.sample(rng, 3).cloned());
+        batches.sort_by_key(|batch| batch.header().payer);
+        batches.dedup_by_key(|batch| batch.header().payer);
+        (!batches.is_empty()).then(|| Arc::new(Bundle { batches }))
+    }
+
     fn find_bundled_batch(&self, root: &Digest) -> Option<&Arc<Batch>> {
         self.bundles.iter().rfind(|(candidate, _)| candidate == root).map(|(_, batch)| batch)
     }
@@ -61,6 +74,8 @@ impl Observations {
 pub struct Corrupter<'a, R> {
     /// The member.
     pub sender: AccountId,
+    /// The member that the message is for.
+    pub recipient: AccountId,
     /// What the member does.
     pub behaviors: &'a [Behavior],
     /// All Byzantine members.
@@ -97,6 +112,10 @@ impl<R: Rng> Corrupter<'_, R> {
                 Behavior::Silence => is_dropped = true,
                 Behavior::Withhold if is_aggregating && self.rng.random_bool(0.3) => {
                     is_dropped = true;
+                }
+                _ if self.is_withheld(behavior, &message) => is_dropped = true,
+                Behavior::DelayCertificates if is_certificate(&message) => {
+                    delay_ms = CERTIFICATE_DELAY_MS
                 }
                 Behavior::Stall if is_aggregating => delay_ms = self.rng.random_range(100..700),
                 Behavior::LieAboutTime => {
@@ -151,6 +170,46 @@ impl<R: Rng> Corrupter<'_, R> {
         Some((message, delay_ms))
     }
 
+    fn is_withheld(&self, behavior: Behavior, message: &PeerMessage) -> bool {
+        use AggregationMessage::{
+            Bundle, BundleNotice, CollectedCertificate, Collectors, Endorse, Reduce, RelayedBundle,
+            Shard, Submit,
+        };
+        use Behavior::{
+            DelayCertificates, HideParents, LockAtHalf, ServeMinority, WithholdService,
+        };
+        let is_honest_recipient = !self.coalition.contains(self.recipient);
+        let PeerMessage::Aggregation(aggregation) = message else {
+            let is_repair = matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(_)));
+            return is_honest_recipient && behavior == WithholdService && is_repair;
+        };
+        let is_proposal = matches!(aggregation, Bundle(_) | BundleNotice(..) | Reduce { .. });
+        let is_in_minority = || {
+            let accomplice_count =
+                self.coalition.iter().take_while(|&it| it < self.recipient).count();
+            self.recipient.index() - accomplice_count < self.coalition.len() + 2
+        };
+        is_honest_recipient
+            && match (behavior, aggregation) {
+                (
+                    WithholdService,
+                    Endorse { .. } | Shard(_) | RelayedBundle(_) | CollectedCertificate { .. },
+                ) => true,
+                // An honest collector would publish the certificate.
+                (DelayCertificates | ServeMinority | LockAtHalf | HideParents, Collectors(_)) => {
+                    true
+                }
+                (ServeMinority | HideParents, _) if is_proposal || is_certificate(message) => {
+                    !is_in_minority()
+                }
+                (LockAtHalf, _) => {
+                    is_certificate(message) || is_proposal && self.recipient.0 % 2 == 1
+                }
+                (HideParents, Submit(batch)) => batch.header().index.is_multiple_of(2),
+                _ => false,
+            }
+    }
+
     /// Returns `None` if `message` stays as it is.
     fn falsify_contents(&mut self, behavior: Behavior, message: &mut PeerMessage) -> Option<()> {
         let is_due = self.rng.random_bool(self.detectable_probability);
@@ -193,6 +252,18 @@ impl<R: Rng> Corrupter<'_, R> {
                     root: *root,
                     objections,
                 });
+            }
+            (
+                Behavior::ObjectWithoutProof,
+                PeerMessage::Aggregation(AggregationMessage::Endorse { root, .. }),
+            ) if !self.coalition.contains(self.recipient) => {
+                // Together, the coalition names the payers with the lowest ids, which are the busiest.
+                let rank =
+                    self.coalition.iter().take_while(|&member| member != self.sender).count();
+                let mut honest_members =
+                    (0..).map(AccountId).filter(|&it| !self.coalition.contains(it));
+                let payers = honest_members.nth(rank).into_iter().collect();
+                *message = AggregationMessage::Defer { root: *root, payers }.into();
             }
             (
                 Behavior::LieAboutLinks,
@@ -268,6 +339,10 @@ impl<R: Rng> Corrupter<'_, R> {
         }
         Some(())
     }
+}
+
+fn is_certificate(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. }))
 }
 
 /// Returns whether an aggregator with [`Behavior::Censor`] ignores `message`.

@@ -28,6 +28,7 @@ impl Simulation {
         }
         let mut corrupter = Corrupter {
             sender: from,
+            recipient: to,
             behaviors: &self.config.members[from.index()].behaviors,
             coalition: &self.checker.byzantine,
             observations: &self.adversary.observations,

@@ -9,7 +9,7 @@ use super::LoadSimulation;
 use crate::config::choose;
 use crate::links::{NetworkPreset, NetworkShape, Path};
 use crate::report::require;
-use crate::{Config, Report, SimulationRng, Violation};
+use crate::{Config, Report, Scenario, SimulationRng, Violation};
 
 const WINDOW_MS: u64 = 10_000;
 /// The time after a disturbance from which finality must be normal, and after the load by which
@@ -40,6 +40,9 @@ pub struct LoadOptions {
     /// The most uncertified headers of a payer. With 1, each waits for the previous certificate.
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=16))]
     pub window: u8,
+    /// Makes a third of the members Byzantine. Only the others get the load.
+    #[arg(long, value_enum)]
+    pub scenario: Option<Scenario>,
     /// Decides the payments, the losses and the order of the aggregators.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -55,6 +58,9 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     config.tuning.max_pending_batches = options.window.into();
     let mut simulation = LoadSimulation::start(config, shape);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
+    if let Some(scenario) = options.scenario {
+        simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
+    }
     let (start_ms, mut peak_bytes) = (simulation.now_ms, BTreeMap::<_, u64>::new());
     simulation.take_sent_bytes();
     for second in 0..options.seconds {
@@ -82,6 +88,10 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         format!("p99 in ms by 10 s window: {:?}", Vec::from_iter(window_p99s_ms)),
         format!("modelled CPU time: {used_cores:.1} cores"),
     ];
+    let (p99_ms, payer) =
+        simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, WINDOW_MS);
+    lines.push(format!("worst p99 of a payer in a window: {p99_ms} ms, for payer {payer}"));
+    lines.extend(simulation.adversary.iter().map(|it| format!("attacks: {:?}", it.attack_counts)));
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {
         let finality = simulation.compute_finality(|payment| {

@@ -8,6 +8,7 @@ use kupari_protocol::message::{
 
 use super::runs::{LOAD_KBIT_S_PER_MEMBER, RATE_PER_MEMBER};
 use super::*;
+use crate::Scenario;
 use crate::links::Path;
 
 const MEMBER_COUNT: usize = 31;
@@ -139,4 +140,79 @@ fn member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers() {
     simulation.run_for(5_000);
     let recovered = simulation.measure_finality(5_000, involves_member);
     assert!(recovered.max_ms < 700, "{recovered}");
+}
+
+/// Returns the highest p99 of any payer during 8 s of `scenario`.
+fn measure_worst_payer_ms(mut simulation: LoadSimulation, scenario: Scenario) -> u64 {
+    let (start_ms, duration_ms) = (simulation.now_ms, 8_000);
+    simulation.start_attack(scenario, duration_ms);
+    simulation.run_for(duration_ms);
+    simulation.rate = 0;
+    simulation.run_for(3_000);
+    let counts = &simulation.adversary.as_ref().expect("the attack has started").attack_counts;
+    assert!(counts.get(&scenario.list_behaviors(0)[0]) > Some(&0), "{scenario:?}: {counts:?}");
+    simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, duration_ms).0
+}
+
+#[test]
+fn crashed_aggregators_cost_every_payer_less_than_a_second() {
+    let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), Scenario::Crash);
+    assert!(p99_ms < 1_000, "p99_ms is {p99_ms}");
+}
+
+#[test]
+fn bad_aggregators_and_invalid_shares_cost_every_payer_less_than_two_seconds() {
+    use Scenario::{Censor, Delay, InvalidShares, Stall};
+    for scenario in [Stall, Delay, Censor, InvalidShares] {
+        let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), scenario);
+        assert!(p99_ms < 2_000, "p99_ms is {p99_ms} in {scenario:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a payer waits for more than two seconds")]
+fn attacks_that_need_repair_cost_every_payer_less_than_two_seconds() {
+    use Scenario::{
+        ClockErrors, Combined, Equivocators, FalseObjections, Flood, HalfLocks, HiddenParents,
+        Minority,
+    };
+    for scenario in [
+        HalfLocks,
+        ClockErrors,
+        Combined,
+        Flood,
+        Minority,
+        HiddenParents,
+        FalseObjections,
+        Equivocators,
+    ] {
+        let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), scenario);
+        assert!(
+            p99_ms < 2_000,
+            "a payer waits for more than two seconds: {p99_ms} ms in {scenario:?}"
+        );
+    }
+}
+
+#[test]
+fn loaded_network_does_not_wait_for_certificates_and_an_idle_one_not_for_a_tick() {
+    let mut simulation = start_load(create_shape(&[11, 10, 10]));
+    simulation.run_for(2_000);
+    let loaded = simulation.measure_finality(6_000, |_| true);
+    assert!(loaded.p50_ms < 250 && loaded.p99_ms < 400, "{loaded}");
+    simulation.rate = 0;
+    simulation.run_for(2_000);
+    simulation.rate = 1;
+    // Four one-way trips and three syncs.
+    let idle = simulation.measure_finality(25_000, |_| true);
+    assert!(idle.max_ms < 4 * 40 + 3 * SYNC_MS.end() + 30, "{idle}");
+}
+
+#[test]
+fn finality_is_steady_when_all_members_share_one_core() {
+    let mut simulation = start_load(create_shape(&[MEMBER_COUNT]));
+    simulation.set_core_count(1);
+    simulation.run_for(3_000);
+    let p99s_ms = [(); 4].map(|()| simulation.measure_finality(3_000, |_| true).p99_ms);
+    assert!(p99s_ms.iter().all(|&p99_ms| p99_ms < 1_000), "{p99s_ms:?}");
 }

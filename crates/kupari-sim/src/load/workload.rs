@@ -35,10 +35,16 @@ pub(super) struct Workload {
     /// A payment's id is its index.
     payments: Vec<Payment>,
     ranks: WeightedIndex<f64>,
+    payers_by_rank: Vec<usize>,
     pub payees_by_rank: Vec<usize>,
     /// In thousandths of a payment.
     due_count: u64,
     rng: SimulationRng,
+}
+
+fn create_ranks(member_count: usize) -> WeightedIndex<f64> {
+    WeightedIndex::new((1..=member_count).map(|rank| 1.0 / rank as f64))
+        .expect("member_count is positive")
 }
 
 impl Workload {
@@ -46,9 +52,37 @@ impl Workload {
         let mut rng = SimulationRng::seed_from_u64(seed);
         let mut payees_by_rank: Vec<usize> = (0..member_count).collect();
         payees_by_rank.shuffle(&mut rng);
-        let ranks = WeightedIndex::new((1..=member_count).map(|rank| 1.0 / rank as f64));
-        let ranks = ranks.expect("member_count is positive");
-        Self { payments: Vec::new(), ranks, payees_by_rank, due_count: 0, rng }
+        let (ranks, payers_by_rank) = (create_ranks(member_count), (0..member_count).collect());
+        Self { payments: Vec::new(), ranks, payers_by_rank, payees_by_rank, due_count: 0, rng }
+    }
+
+    /// Creates no further payment from or to `members`.
+    pub fn exclude_members(&mut self, members: impl Iterator<Item = usize>) {
+        for member in members {
+            self.payers_by_rank.retain(|&payer| payer != member);
+            self.payees_by_rank.retain(|&payee| payee != member);
+        }
+        self.ranks = create_ranks(self.payers_by_rank.len());
+    }
+
+    /// Returns the highest p99 of any payer in any window of `window_ms` from `start_ms`, and that payer.
+    pub fn find_worst_payer_window(
+        &self,
+        now_ms: u64,
+        start_ms: u64,
+        window_ms: u64,
+    ) -> (u64, usize) {
+        let mut times_ms = BTreeMap::<_, Vec<_>>::new();
+        for payment in &self.payments {
+            let window = payment.scheduled_ms.saturating_sub(start_ms) / window_ms;
+            let time_ms = payment.received_ms.unwrap_or(now_ms) - payment.scheduled_ms;
+            times_ms.entry((payment.payer, window)).or_default().push(time_ms);
+        }
+        let compute_p99 = |((payer, _), mut times_ms): ((usize, u64), Vec<u64>)| {
+            times_ms.sort_unstable();
+            (times_ms[(times_ms.len() * 99).div_ceil(100) - 1], payer)
+        };
+        times_ms.into_iter().map(compute_p99).max().unwrap_or_default()
     }
 
     /// Returns, by payer, the payments of `duration_ms` at `rate` per second.
@@ -61,7 +95,7 @@ impl Workload {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         self.due_count += rate * duration_ms;
         while self.due_count >= 1_000 {
-            let payer = self.rng.sample(&self.ranks);
+            let payer = self.payers_by_rank[self.rng.sample(&self.ranks)];
             let payee = self.payees_by_rank[self.rng.sample(&self.ranks)];
             if payer == payee {
                 continue;

@@ -126,7 +126,7 @@ fn back_to_back_certificates_of_the_byzantine_members_own_batches_do_not_stop_pa
     Attack::start()?.assert_payment_is_saved(create_own_bundle, Simulation::create_certificate)
 }
 
-/// With more than f batches, a bundle counts as serving an honest payer, and so sets the pace.
+/// With more than f batches, a bundle could pass for one that serves an honest payer, and so set the pace.
 #[test]
 fn certificates_that_are_padded_with_applied_batches_do_not_stop_payments() -> Outcome {
     let attack = Attack::start()?;

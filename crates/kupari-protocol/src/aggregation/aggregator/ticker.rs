@@ -19,11 +19,15 @@ pub(super) struct Ticker {
     interval_changed_ms: u64,
     /// Nonzero while the waiting batches have been found not ready.
     retry_delay_ms: u64,
+    last_arrival_ms: u64,
+    /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
+    /// cannot keep postponing the bundle.
+    wave_deadline_ms: Option<u64>,
 }
 
 impl Ticker {
     pub fn cancel_tick(&mut self) {
-        (self.tick_ms, self.retry_delay_ms) = (None, 0);
+        (self.tick_ms, self.retry_delay_ms, self.wave_deadline_ms) = (None, 0, None);
     }
 
     /// Sets the time of the tick for the waiting batches. `is_idle` says that no round is in flight.
@@ -34,12 +38,31 @@ impl Ticker {
         ranking: &Ranking,
         is_idle: bool,
         has_new_batch: bool,
+        count_payers: impl FnOnce() -> usize,
     ) {
         let now_ms = step.now_ms();
         if has_new_batch && self.retry_delay_ms > 0 {
             self.cancel_tick();
         }
-        if self.tick_ms.is_none() {
+        if has_new_batch {
+            self.last_arrival_ms = now_ms;
+        }
+        if let Some(wave) = pacemaker.get_wave(now_ms)
+            && self.retry_delay_ms == 0
+            && ranking.select_aggregator(step) == step.member
+        {
+            self.update_interval(now_ms, pacemaker);
+            let previous_ms = self.previous.map_or(0, |(previous_ms, _)| previous_ms);
+            self.tick_ms = Some(if is_idle {
+                let deadline_ms = *self.wave_deadline_ms.get_or_insert(wave.get_deadline_ms());
+                let launch_ms = wave.get_launch_time_ms(count_payers(), self.last_arrival_ms);
+                launch_ms.min(deadline_ms).max(previous_ms + pacemaker.get_idle_interval_ms())
+            } else {
+                previous_ms + pacemaker.get_timeout_ms()
+            });
+            return;
+        }
+        if self.wave_deadline_ms.take().is_some() || self.tick_ms.is_none() {
             self.update_interval(now_ms, pacemaker);
             self.tick_ms = Some(self.find_tick_ms(step, pacemaker, ranking));
         }
