@@ -55,7 +55,8 @@ same validation. Isolated rounds are gone: an excluded payer collects its own qu
 
 ## What still fails
 
-Five of the 13 scenarios build a backlog at 100 members. With 46 members and 6 s of load, three of the four that were repeated stay under 2 s, so the cause grows with the network or the duration.
+Five of the 13 scenarios built a backlog at 100 members, and seven do since relays rotate and waves returned: the p99 of `half-locks` rose from 1,272 ms to over 9 s, and that of
+`equivocators` from 1,077 ms to over 5 s. Which change caused that was not examined. The rest of this section precedes rotating relays. With 46 members and 6 s of load, three of the four that were repeated stay under 2 s, so the cause grows with the network or the duration.
 The logs show repeated requests for cuts and late bundles, and in `flood`, members that report themselves overloaded although only their peers are silent. The likely cause: a member
 that lacks one parent cannot expand a compact bundle, so it can neither lock the other payers nor sign a reduction, and while a third withhold, the quorum waits for its repair.
 
