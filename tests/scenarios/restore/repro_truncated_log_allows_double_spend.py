@@ -35,23 +35,22 @@ def damage_log_file(path, offset):
 
 
 def fill_log_generation(network):
-    """Member 0 deposits and withdraws until member 2, which has no history yet, starts a new log generation."""
-    node, data_directory, amount = network.members[0][0], network.members[2][0].data_directory, 10**12
-    first_log_file = find_newest_log_file(data_directory)
-    require_value(
-        network.credit_wallet(0, 10**18, "credit-1").returncode == 0
-        and network.deposit_funds(0, 10**18, "deposit-1").returncode == 0,
-        "the deposit succeeds",
-    )
+    """Member 2 queues unfunded payments, which add no history entry, until it starts a new log generation."""
+    node = network.members[2][0]
+    first_log_file = find_newest_log_file(node.data_directory)
+    fields = {
+        "payee": "member-0",
+        "amount_minor": str(2 * OPENING_DEPOSIT),
+        "reference": "r" * 140,
+        "on_insufficient_funds": "queue",
+    }
     for round_index in range(100):
-        rows = [
-            {"id": f"{round_index}-{index}", "payee": "ledger", "amount_minor": str(amount)} for index in range(10_000)
-        ]
-        require_value(
-            node.call_api("POST", "/v1/payments/bulk?wait=20s", rows, 30).status == 200, "the bulk request succeeds"
-        )
-        if find_newest_log_file(data_directory) != first_log_file:
-            return submit_saved_payment(node, "remainder", "ledger", get_saved_balance(node) - OPENING_DEPOSIT)
+        rows = [{"id": f"{round_index}-{index}", **fields} for index in range(1_000)]
+        response = node.call_api("POST", "/v1/payments/bulk", rows, 30)
+        require_value(response.status in (200, 202), "the bulk request succeeds")
+        if find_newest_log_file(node.data_directory) != first_log_file:
+            history_bytes = os.path.getsize(os.path.join(node.data_directory, "history"))
+            return require_value(history_bytes == 0, "member 2 has no history")
     raise SetupError("member 2 starts no new log generation")
 
 
