@@ -94,7 +94,8 @@ impl Devnet {
     /// Waits until `nodes` are ready. A node whose account is closing or closed never is, so it
     /// only has to serve its member's balance.
     pub(super) async fn wait_until_serving(&self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
-        let (view, timeout) = (self.ledger().get_view().await?, self.get_startup_timeout());
+        let view = self.repeat_ledger_call(|| self.ledger().get_view()).await?;
+        let timeout = self.get_startup_timeout();
         let (active_nodes, closing_nodes): (Vec<_>, Vec<_>) =
             (nodes.into_iter()).partition(|node| {
                 view.get_account(AccountId(node.member.into())).status == AccountStatus::Active
@@ -165,15 +166,20 @@ impl Devnet {
             let request = self.0.http.get(url).timeout(self.get_startup_timeout());
             request.send().await?.error_for_status()
         };
-        self.repeat_ledger_call(get_readiness).await
+        self.repeat_ledger_call(get_readiness).await.map(drop)
     }
 
+    /// Repeats `call` until it succeeds, the ledger or its mirror exits, or the startup timeout expires.
     async fn repeat_ledger_call<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>(
         &self,
         call: impl Fn() -> F,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<T> {
         let start = Instant::now();
-        while let Err(error) = call().await {
+        loop {
+            let error = match call().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
             check_running(&self.get_ledger_process(), "the ledger")?;
             check_running(&self.get_mirror_process(), "the ledger's mirror")?;
             if start.elapsed() > self.get_startup_timeout() {
@@ -181,7 +187,6 @@ impl Devnet {
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        Ok(())
     }
 
     async fn wait_for_nodes(
