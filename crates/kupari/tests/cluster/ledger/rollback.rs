@@ -207,6 +207,10 @@ async fn discard_deposit_block() -> Cluster {
     cluster.restart(&nodes).await.unwrap();
     run_restore(&cluster).await;
     wait_for_view(&cluster, "the chain is longer", |view| view.height > lost_height).await;
+    // Members relay blocks, so one without a block of the restored chain would adopt member 0's.
+    for member in 1..4 {
+        wait_for_observed_block(&cluster, member, lost_height + 1).await;
+    }
 
     cluster.restart(&late_nodes).await.unwrap();
     let client = cluster.create_node_client(late_nodes[0]);
