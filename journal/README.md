@@ -87,6 +87,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 ## Reviews
 
+- [Review of the tests that changed with pipelining](reviews/changed-tests-for-pipelining.md)
 - [Review of caveats and defaults](reviews/defaults-review.md)
 - [Independent test of the feed's totals, the interval clock and the requeue](reviews/feed-clock-and-replication.md)
 - [The independent check](reviews/independent-check.md)

@@ -10,7 +10,7 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A whole member is reverted to a snapshot, and endorses a second spend | The member's state is identical to one that it really had, so it cannot tell a revert from a restart. Treating every cold start as a rollback would deadlock the network once n - q + 1 members restart together, because an abstention ends only with a certificate. A quorum of 201 would tolerate two such members beside 99 dishonest ones, but would stop payments when one of three equal sites fails, and gains nothing at n = 3f + 1. It moves the threshold and removes no failure. |
 | A seal omits a saved payment whose endorsers are absent for the closing window | One member must be able to close alone, or a third of the members could freeze every deposit. The ledger cannot tell absent members that hold a certificate from absent members that hold none. |
 | Every endorser loses its disks, or more than f members lose a pair's register | No copy of the fact remains. |
-| A member loses every disk before a payee has its ids | A second copy must be at some other member. An absent payee can be paid for any length of time, so either a bystander stores an unbounded amount for one payer, which a dishonest payer would exploit, or payments stop at a limit, or some ids have one copy. And unless each batch waits for an acknowledgement, which adds a round trip to every payment, a lost message looks like a slow one until a timeout. |
+| A member loses every disk before a payee has its ids | A second copy must be at some other member. An absent payee can be paid for any length of time, so either a bystander stores an unbounded amount for one payer, which a dishonest payer would exploit, or payments stop at a limit, or some ids have one copy. |
 | A member that loses every disk forgets `listed_invoices` | The list is metadata, which by definition never leaves the member, and it holds only what exceeds the texts that the payee stores. No copy remains. Refusing such a transaction would avoid the loss only by refusing valid files. |
 | An unquoted delimiter in a CSV text changes the amount | `Invoices 998,1000,1250` is also a valid row with the amount 1000. Equal bytes cannot give two results, so a parser can only refuse the valid file too. A control total adds the missing information. |
 | A row with only an id is paid again under a rewritten id of the same format | `01/02/2027` and `02/01/2027`, or two 18-digit numbers that end in `345` and `000`, are also the ids of two legitimate payments of one fee. The rows and the history are equal in both cases, so a rule can only stop both. The 35-day window does that for equal memos, at the price of an override for weekly fees. Without that limit, or within a file, every recurring fee would stop. |
@@ -18,7 +18,6 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | An instruction in a title or a note is ignored | Text that forbids a payment is an open set, and so are company names and harmless notes. Stopping for every unknown text would stop every ordinary export. Dates have a shape, so those are found. |
 | A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
 | A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |
-| A trio with two empty disks reports a rollback after its third node restarts | In one run, node 2 was never filled and node 0 lost its disk. In another, node 1's disk hung, node 2 returned and committed with node 0, and both lost their disks. Node 1 restarts from the same bytes beside two empty disks, and only the second run lost writes. Telling them apart needs a write on the hung disk before the other two continue, or a record outside the member for each exclusion and a quorum of members for each such recovery. Either stops a trio with two healthy nodes, in order to spare a warning to one with two empty disks, which assumption 3 excludes. |
 | A machine that hears too few others dates an event or a settlement by its wrong clock | It has no second clock. A ledger that waited for one would end settlement by a single member. Later settlements cannot return to the true date, because a statement of tomorrow has made today `complete`, and clients have booked that day. |
 | Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |
 | Reboots during a ledger outage stop payments | After a reboot only the wall clock could bound the age of the ledger's view, and a wrong wall clock must not let released funds be spent. |

@@ -321,3 +321,21 @@ fn sole_survivors_log_is_no_rollback_for_the_only_address_unless_another_node_co
         assert_eq!(has_reported_rollback(&cluster, 0), former_replica == 0);
     }
 }
+
+/// A known issue: the leader keeps the last `is_requeueing` of a sibling that has stopped.
+#[test]
+#[should_panic(expected = "the leader still waits for the requeue of a stopped sibling")]
+fn requeue_of_a_stopped_sibling_does_not_stay_pending() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.wait_for_sync(1_000);
+    let follower = (leader + 1) % 3;
+    cluster.get_process(follower).replica.set_requeueing(true);
+    cluster.wait_until(1_000, |cluster| cluster.get_replica(leader).is_requeue_pending());
+    cluster.crash(follower);
+    cluster.report_stopped(follower);
+    cluster.run_for(60_000);
+    assert!(
+        !cluster.get_replica(leader).is_requeue_pending(),
+        "the leader still waits for the requeue of a stopped sibling"
+    );
+}

@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::books::Books;
+use super::payments::ViewSource;
 use super::{AMOUNT_UNIT, Call, CallKind, TotalKey, create_id};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, Simulation};
@@ -288,7 +289,7 @@ impl Simulation {
                     "member {member} reported {event:?} after {earlier:?}"
                 );
                 let is_binding = self.checker.is_intact_since(member, call.rollback_count);
-                self.check_payment_view(group, index, view, is_binding)?;
+                self.check_payment_view(group, index, view, is_binding, ViewSource::Event)?;
             }
         }
         self.groups[group].client.feed.events.push(event);

@@ -101,6 +101,13 @@ impl TrackedPayment {
     }
 }
 
+/// How a client got a payment's view. An event may be older than a response that preceded it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ViewSource {
+    Response,
+    Event,
+}
+
 impl Simulation {
     /// Returns whether a seal may have omitted a payment of `member` with `status`.
     fn may_be_omitted(&self, member: AccountId, status: Option<PaymentStatus>) -> bool {
@@ -187,7 +194,7 @@ impl Simulation {
                 payment.denied_ms = payment.denied_ms.max(call.sent_ms);
                 continue;
             };
-            self.check_payment_view(group, index, &view, is_binding)?;
+            self.check_payment_view(group, index, &view, is_binding, ViewSource::Response)?;
             if is_binding
                 && get_rank(Some(view.status)) >= get_rank(self.get_binding_status(group, index))
             {
@@ -235,6 +242,7 @@ impl Simulation {
         index: usize,
         view: &PaymentView,
         is_binding: bool,
+        source: ViewSource,
     ) -> Outcome {
         let member = self.groups[group].member;
         let payment = &mut self.groups[group].client.payments[index];
@@ -288,7 +296,9 @@ impl Simulation {
         let is_recovered =
             |decisions: &(Result<u64, Failure>, Result<u64, Failure>)| match decisions {
                 (Err(Failure::PossibleDuplicate), Ok(_)) => true,
-                (Ok(_), Err(Failure::PossibleDuplicate)) => view.remittance != request.remittance,
+                (Ok(_), Err(Failure::PossibleDuplicate)) => {
+                    source == ViewSource::Event && view.remittance != request.remittance
+                }
                 _ => false,
             };
         let decisions = decisions.filter(|decisions| is_intact || !is_recovered(decisions));

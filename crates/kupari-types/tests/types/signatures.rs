@@ -264,3 +264,24 @@ fn signature_of_an_unknown_member_is_invalid() {
     assert!(!network.membership.registry.verifier().verify_signatures(&[item]));
     assert!(!network.membership.registry.verifier().verify_signatures(&[item, item]));
 }
+
+/// The key of a majority is computed by subtraction, and that of a minority by addition.
+#[test]
+fn aggregate_is_valid_only_for_the_exact_set_of_its_signers() {
+    let network = create_network();
+    let message = Certificate::get_endorsed_message(&network.membership, &ROOT);
+    let verifier = network.membership.registry.verifier();
+    let create_set = |mask: u32| -> MemberSet {
+        (0..5).filter(|index| mask >> index & 1 == 1).map(AccountId).collect()
+    };
+    for signer_mask in 1..16 {
+        let signers = create_set(signer_mask);
+        let shares = Vec::from_iter(signers.iter().map(|signer| create_share(&network, signer)));
+        let sum = add_shares(&network, &shares);
+        // Bit 4 is an unknown account.
+        for claimed_mask in 0..32 {
+            let is_valid = verifier.verify_aggregate(&create_set(claimed_mask), &message, &sum);
+            assert_eq!(is_valid, claimed_mask == signer_mask, "{claimed_mask} for {signer_mask}");
+        }
+    }
+}

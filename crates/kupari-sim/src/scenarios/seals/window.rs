@@ -237,10 +237,13 @@ fn seal_executes_the_reported_part_of_a_window_and_the_rest_is_paid_afterwards()
 /// returns, `decide_window` gets the bundle of the last header. The payee has locked `payee_lock_count` of 8 batches.
 fn recover_ids_from_an_offline_payee(
     payee_lock_count: usize,
+    retains_batches: bool,
     decide_window: fn(&mut Simulation, &Bundle) -> Outcome,
 ) -> Outcome {
     let mut config = create_window_config(10);
-    config.tuning.recent_bytes = 0;
+    if !retains_batches {
+        config.tuning.recent_bytes = 0;
+    }
     let mut simulation = start_network(config)?;
     let payees =
         [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3), AccountId(3), AccountId(3)];
@@ -264,12 +267,12 @@ fn recover_ids_from_an_offline_payee(
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_forgotten_window() -> Outcome {
-    recover_ids_from_an_offline_payee(5, |_, _| Ok(()))
+    recover_ids_from_an_offline_payee(5, false, |_, _| Ok(()))
 }
 
 #[test]
 fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
-    recover_ids_from_an_offline_payee(5, |simulation, _| {
+    recover_ids_from_an_offline_payee(5, false, |simulation, _| {
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
         simulation.wait_for_seal(PAYER)
     })
@@ -278,7 +281,14 @@ fn offline_payee_keeps_the_ids_of_a_sealed_window() -> Outcome {
 /// The payer then merges only the last header.
 #[test]
 fn offline_payee_keeps_the_ids_of_a_window_that_was_certified_without_its_payer() -> Outcome {
-    recover_ids_from_an_offline_payee(8, |simulation, last_bundle| {
+    recover_ids_from_an_offline_payee(8, false, |simulation, last_bundle| {
         simulation.reveal_certificate(last_bundle, &list_members(3..8))
     })
+}
+
+/// A known issue: a payee stores the remittances only of the batches that it has locked, and of the next one.
+#[test]
+#[should_panic(expected = "the saved payments")]
+fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() {
+    recover_ids_from_an_offline_payee(1, true, |_, _| Ok(())).unwrap();
 }

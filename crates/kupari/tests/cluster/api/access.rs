@@ -227,3 +227,53 @@ async fn run_is_approved_as_a_whole_on_the_command_line() {
         ["action", "token.created", "payment.approved", "payment.approved", "token.revoked"]
     );
 }
+
+// The tests below are known issues. Each drops its cluster before it asserts, because a panic would keep the directory.
+
+#[tokio::test]
+#[should_panic(expected = "a revoked token of a configuration file can read")]
+async fn revoked_token_of_a_configuration_file_reads_on_no_node() {
+    let cluster = Cluster::start_uniform(2).await;
+    let configured = cluster.create_client(MEMBER);
+    let admin = create_token(&cluster, create_rules("root", &[Permission::Admin])).await;
+    admin.call(|node| node.revoke_token("devnet")).await.unwrap();
+    let results = join_all(configured.nodes().iter().map(NodeClient::list_members)).await;
+    drop(cluster);
+    assert!(results.iter().all(Result::is_err), "a revoked token of a configuration file can read");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rollback has reset used_daily_minor")]
+async fn rollback_keeps_the_daily_usage_of_saved_payments() {
+    let cluster = Cluster::start_uniform(2).await;
+    let (admin, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
+    let rules = NewToken { max_daily_minor: Some(10), ..create_rules("erp", &[Permission::Pay]) };
+    let client = create_token(&cluster, rules).await;
+    cluster.wait_until_in_sync(MEMBER).await;
+    cluster.copy_disks(&nodes);
+    let request = cluster.create_payment("a", 2, 10);
+    assert!(submit_payment(&client, &request, LONG_WAIT).await.status.is_saved());
+    cluster.roll_back_disks(&nodes);
+    cluster.restart_and_wait(&nodes).await;
+    assert!(admin.call(|node| node.get_payment("a")).await.unwrap().status.is_saved());
+    let tokens = admin.call(NodeClient::list_tokens).await.unwrap();
+    drop(cluster);
+    assert_eq!(tokens[0].used_daily_minor, Some(10), "the rollback has reset used_daily_minor");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the check has no error for a payment above max_payment_minor")]
+async fn check_reports_a_payment_above_the_limit_of_its_token() {
+    let cluster = Cluster::start(4).await;
+    let rules = create_rules("erp", &[Permission::Read, Permission::Pay]);
+    let client = create_token(&cluster, NewToken { max_payment_minor: Some(10), ..rules }).await;
+    let requests = [cluster.create_payment("a", 2, 11)];
+    let result = client.call(|node| node.submit_payment(&requests[0], Duration::ZERO)).await;
+    assert_eq!(expect_problem(result).0, ErrorCode::LimitExceeded);
+    let checks = client.call(|node| node.check_payments(&requests)).await.unwrap();
+    drop(cluster);
+    assert!(
+        checks[0].error.is_some(),
+        "the check has no error for a payment above max_payment_minor"
+    );
+}
