@@ -1,6 +1,6 @@
 # Review of the tests that changed with pipelining
 
-A model that wrote none of the changes read the diffs of the fault tests, scenarios and guards from `bcf80810` to `0f14654c`.
+A model that wrote none of the changes read the diffs of the fault tests, scenarios and guards from `bcf80810` to `8310841b`.
 The verdicts come from reading, unless they name a run. Newly added test files were not reviewed, and no guard was run.
 
 ## Relaxed checks of the simulator
@@ -32,6 +32,8 @@ blst's `sub_aggregate` handles equal points, and its `aggregate` rejects a key a
 | Two tests of censoring aggregators count stalls instead of submissions. | Their counts and workloads are unchanged. |
 | `late_payers_converge_on_the_aggregator_that_serves_the_others` skips 2 s before it measures. | **Weaker.** Late payers may now use backup slots for that long. It concerns load, not safety. |
 | `kupari fault-test` waits until the other members' feeds are complete before it wipes a member. | **Weaker.** It avoids a loss of ids, which stays a known issue with its own test. |
+| `discard_deposit_block` restarts the late member only after the others follow the restored chain. | **Weaker.** It avoids the documented spread of a discarded block through relays. The known issue named only dishonest relays, and now names both. |
+| `restore/truncated_log_allows_double_spend` fills its log with queued payments. | Only the set-up changed, and it now requires an empty history. |
 | Several tests of lost ids disable the backup of receipts, or use format 2. | Needed to reach the state that they test. Their assertions are unchanged. |
 | Two set-ups wait for a late batch or for an acceptance instead of a fixed time. | Their assertions are unchanged. |
 | The feed's checks of dishonest payers, `absent_payee_loses_ids`, the duplicate rows, and violations during healing | Stricter. |
