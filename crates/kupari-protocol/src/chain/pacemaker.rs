@@ -11,7 +11,7 @@
 //! rounds stop overlapping and it no longer grows.
 //!
 //! If a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
-//! its own. The network then runs in [waves](wave).
+//! its own. The network then runs in [waves](wave). A busy network always does if payers do not pipeline.
 
 pub(crate) mod ticks;
 mod wave;
@@ -81,6 +81,8 @@ pub(crate) struct RoundTrips {
 pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
     min_interval_ms: u64,
+    /// Whether a payer may have several batches in flight. If not, a timer gains nothing over waves.
+    is_pipelined: bool,
     /// The time from a bundle to its certificate.
     round: Estimate,
     /// The same for each of the latest aggregators by itself, latest first.
@@ -101,6 +103,7 @@ impl Pacemaker {
         Self {
             min_timeout_ms: tuning.min_hedge_ms,
             min_interval_ms: min_interval_us.div_ceil(1_000),
+            is_pipelined: tuning.max_pending_batches > 1,
             round: Estimate { value_us: 2 * min_interval_us },
             rounds_by_aggregator: VecDeque::new(),
             commit: Estimate::default(),
@@ -162,11 +165,14 @@ impl Pacemaker {
         base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms)
     }
 
-    /// Returns the latest wave, if many payers are active and a round is mostly work. An overloaded
+    /// Returns the latest wave, if many payers are active and pipelining is off or gains little. An overloaded
     /// member sees the certificates too late to follow it.
     pub fn get_wave(&self, now_ms: u64) -> Option<&Wave> {
         let is_mostly_work = self.get_round_ms() > 3 * self.get_distance_ms();
-        (is_mostly_work && !self.is_overloaded && now_ms < self.busy_until_ms).then_some(&self.wave)
+        ((is_mostly_work || !self.is_pipelined)
+            && !self.is_overloaded
+            && now_ms < self.busy_until_ms)
+            .then_some(&self.wave)
     }
 
     /// Returns the time between an aggregator's bundles under load.

@@ -20,6 +20,12 @@ use crate::step::Step;
 /// An overloaded link can hardly send a bundle to everybody, so it makes only one attempt in this many.
 const OVERLOADED_SOLO_PERIOD: u32 = 4;
 
+/// While an aggregator certifies many payers' batches, a late batch more likely shows a slow machine than
+/// an attack. If all payers retried, their small bundles would keep every member late. So the timeouts for
+/// leaving the primary and for using backup slots are then longer by these factors.
+const BUSY_PRIMARY_FACTOR: u64 = 2;
+const BUSY_BACKUP_FACTOR: u64 = 3;
+
 /// The aggregator that has the outstanding batches.
 struct Primary {
     aggregator: AccountId,
@@ -186,10 +192,12 @@ impl Submitter {
         }
         let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
         self.follow_ranking(step, ranking);
-        if self.backup.is_none()
-            && (is_primary_late
-                || step.poll_deadline(self.submitted_times_ms[0] + pacemaker.get_timeout_ms()))
-        {
+        let timeout_ms = pacemaker.get_timeout_ms();
+        let is_backup_due = match step.poll_deadline(pacemaker.get_busy_until_ms()) {
+            true => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
+            false => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
+        };
+        if self.backup.is_none() && is_backup_due {
             self.backup = self.batches.last().map(|last| Backup {
                 last_index: last.header().index,
                 started_ms: now_ms,
@@ -232,13 +240,17 @@ impl Submitter {
     ) -> bool {
         let Some(primary) = &self.primary else { return false };
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
-        let silence_ms = sent_ms.max(primary.heard_ms) + pacemaker.get_silence_timeout_ms();
+        let is_busy = !step.poll_deadline(pacemaker.get_busy_until_ms());
+        let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
+        let silence_ms =
+            sent_ms.max(primary.heard_ms) + factor * pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
         });
-        let is_late =
-            step.poll_deadline(silence_ms.min(sent_ms + pacemaker.get_timeout_ms()) + backoff_ms);
+        let is_late = step.poll_deadline(
+            silence_ms.min(sent_ms + factor * pacemaker.get_timeout_ms()) + backoff_ms,
+        );
         if is_late {
             ranking.mark_late(step, primary.aggregator);
             self.primary = None;
