@@ -92,6 +92,7 @@ pub(crate) struct Pacemaker {
     round_trips: RoundTrips,
     ticking_until_ms: u64,
     busy_until_ms: u64,
+    serving_until_ms: u64,
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
@@ -110,6 +111,7 @@ impl Pacemaker {
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
             busy_until_ms: 0,
+            serving_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
         }
@@ -257,6 +259,10 @@ impl Pacemaker {
         }
         if payer_count >= BUSY_PAYER_COUNT {
             self.busy_until_ms = now_ms + self.get_timeout_ms();
+            self.serving_until_ms = match self.is_pipelined {
+                true => now_ms + self.get_silence_timeout_ms(),
+                false => self.busy_until_ms,
+            };
         }
         if is_primary {
             self.wave.start_next(now_ms, payer_count, self.get_round_ms());
@@ -266,6 +272,15 @@ impl Pacemaker {
     /// Returns whether an aggregator is likely to be bundling at every tick.
     pub fn is_ticking(&self, now_ms: u64) -> bool {
         now_ms < self.ticking_until_ms
+    }
+
+    pub fn is_pipelined(&self) -> bool {
+        self.is_pipelined
+    }
+
+    /// Returns by when a busy aggregator that still works has sent its next certificate.
+    pub fn get_serving_until_ms(&self) -> u64 {
+        self.serving_until_ms
     }
 
     /// Returns until when the latest certificate shows that an aggregator is serving many payers.

@@ -193,7 +193,7 @@ impl Submitter {
         let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
         self.follow_ranking(step, ranking);
         let timeout_ms = pacemaker.get_timeout_ms();
-        let is_backup_due = match step.poll_deadline(pacemaker.get_busy_until_ms()) {
+        let is_backup_due = match step.poll_deadline(pacemaker.get_serving_until_ms()) {
             true => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
             false => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
         };
@@ -240,10 +240,12 @@ impl Submitter {
     ) -> bool {
         let Some(primary) = &self.primary else { return false };
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
-        let is_busy = !step.poll_deadline(pacemaker.get_busy_until_ms());
+        let is_busy = !step.poll_deadline(pacemaker.get_serving_until_ms());
         let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
+        // An aggregator on a timer answers every batch, but one that runs in waves does not.
+        let silence_factor = if pacemaker.is_pipelined() { 1 } else { factor };
         let silence_ms =
-            sent_ms.max(primary.heard_ms) + factor * pacemaker.get_silence_timeout_ms();
+            sent_ms.max(primary.heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
