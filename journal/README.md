@@ -95,6 +95,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Review of the code against its libraries](reviews/library-review.md)
 - [Trying the product from its manual](reviews/new-user-trial.md)
 - [Review of column profiles and the duplicate rule](reviews/payment-files-and-duplicates.md)
+- [Independent record check of pipelining, format 3, departures and spending controls](reviews/pipelining-and-controls.md)
 - [Reading the code as a newcomer](reviews/readability-review.md)
 - [An independent review of the safety core and the ledger](reviews/safety-review.md)
 - [Suspicions about the clients that are no bugs](reviews/suspicions-clients.md)

@@ -12,6 +12,7 @@ use crate::api::{PaymentError, PaymentRequest};
 use crate::history::catch_damage;
 use crate::history::query::find_receipt;
 use crate::history::refunds::find_refunds;
+use crate::message::Direction::Incoming;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -51,6 +52,9 @@ impl RefundLimits {
                 Some(Ok(Some((amount, refunds)))) => {
                     amounts.insert(original, refunds);
                     Ok(amount)
+                }
+                Some(Ok(None)) if may_arrive_later(step, original.0) => {
+                    Err(PaymentError::UnverifiableRefund)
                 }
                 Some(Ok(None)) => Err(PaymentError::UnknownOriginal),
                 Some(Err(_)) | None => Err(PaymentError::UnverifiableRefund),
@@ -107,4 +111,12 @@ fn read_original(
         receipt.and_then(|it| Some(it.iter_transfers().find(|it| it.sequence == sequence)?.amount));
     let Some(amount) = amount else { return Ok(None) };
     Ok(Some((amount, find_refunds(committed.history, payer, sequence)?.into_iter().collect())))
+}
+
+/// Returns whether the history may still lack a saved payment of `payer`, as after a rollback.
+fn may_arrive_later(step: &Step, payer: AccountId) -> bool {
+    let state = step.state();
+    state.recovery().is_some()
+        || step.membership.registry.contains(payer)
+            && state.get_uncovered_amount(Incoming, payer) > 0
 }

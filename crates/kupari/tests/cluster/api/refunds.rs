@@ -67,3 +67,35 @@ async fn refunds_are_linked_on_both_sides_and_never_exceed_their_original() {
     .await;
     assert!(submit_payment(create_refund("d", 1)).await.unwrap().payment.status.is_saved());
 }
+
+#[tokio::test]
+async fn refund_of_a_payment_that_a_restored_member_has_yet_to_fetch_is_retryable() {
+    let cluster = Cluster::start_with(&crate::scenario::create_uniform_options(7, 1)).await;
+    let (nodes, payer_nodes) = (cluster.list_member_nodes(MEMBER), cluster.list_member_nodes(2));
+    cluster.copy_disks(&nodes);
+    let sequence = cluster.pay("original", 2, MEMBER, 100).await.sequence.unwrap();
+    cluster.kill(&payer_nodes).unwrap();
+    cluster.roll_back_disks(&nodes);
+    // Peers keep their recent batches in memory, and would supply the receipt.
+    for member in (0..7).filter(|member| ![MEMBER, 2].contains(member)) {
+        let others = cluster.list_member_nodes(member);
+        cluster.kill(&others).unwrap();
+        cluster.restart_and_wait(&others).await;
+    }
+    cluster.restart(&nodes).await.unwrap();
+    let client = cluster.create_client(MEMBER);
+    wait_until("the balance has the payment", async || {
+        let balance = client.call(|node| node.get_balance()).await.ok()?;
+        (balance.saved_minor == u128::from(crate::harness::DEPOSIT) + 100).then_some(())
+    })
+    .await;
+    let refund = NewPayment {
+        refund_of: Some(Box::new(PaymentKey { payer: "member-2".into(), sequence })),
+        ..cluster.create_payment("refund", 2, 30)
+    };
+    let result = cluster.create_node_client(nodes[0]).submit_payment(&refund, Duration::ZERO).await;
+    assert_eq!(expect_problem(result).0, ErrorCode::NotReady);
+    cluster.restart_and_wait(&payer_nodes).await;
+    let submission = client.call(|node| node.submit_payment(&refund, LONG_WAIT)).await.unwrap();
+    assert_eq!(submission.payment.refund_of, refund.refund_of);
+}
