@@ -19,7 +19,7 @@ const MAX_METADATA_BYTES: usize = 1_024;
 pub struct PaymentRequest {
     /// The idempotency key and the texts for the payee.
     pub remittance: Remittance,
-    /// Another member, or [`Membership::ledger_payee`] for a withdrawal.
+    /// Another member, or [`kupari_types::NetworkConfig::ledger_payee`] for a withdrawal.
     pub payee: AccountId,
     /// Minor units.
     pub amount: u64,

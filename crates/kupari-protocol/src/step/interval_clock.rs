@@ -154,7 +154,7 @@ impl IntervalClock {
         self.lacks_narrow_sample(now, self.ledger).then(|| self.create_query(now, self.ledger))
     }
 
-    /// `source` is another member, or [`Membership::ledger_payee`].
+    /// `source` is another member, or [`kupari_types::NetworkConfig::ledger_payee`].
     pub fn handle_answer(&mut self, now: Time, source: AccountId, nonce: u64, unix_ms: u64) {
         let query_ms = nonce.wrapping_sub(self.nonce_offset);
         let sample = &mut self.samples[source.index()];
