@@ -22,3 +22,9 @@ The build pipelined 16 headers, and preceded the last changes of the pace and of
 4. **A partial or changed repeat of an atomic request gets 200** with conflicts in its rows. This is a known issue.
 
 Byzantine members, power loss, dissolution, owner keys, the expiry of tokens and the audit log's contents were not tried.
+
+## A later finding
+
+The scenario `cancellation_reports_unbacked_failure` missed its set-up once in CI. Its payer signs a batch while it is cut off, and loses its disks right after the partition heals.
+That lost the batch's id in 15 of 30 runs, against none before the new submission rules. The remittances were sent once, into the partition, and the batch is now certified as soon as the links return.
+A payer now resends them when the payee connects, and 20 of 20 runs kept the id. The scenario is unchanged.

@@ -22,7 +22,7 @@ mod submission;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, Header, MAX_SKIPPED_SEQUENCES, SignedHeader};
+use kupari_types::{AccountId, Batch, Header, MAX_SKIPPED_SEQUENCES, SignedHeader};
 use rand::RngExt;
 
 use self::submission::Submitter;
@@ -42,6 +42,8 @@ use crate::step::gate::Action;
 
 #[derive(Default)]
 pub(crate) struct Payer {
+    /// The remittances of uncertified batches whose payees were disconnected, with each batch's index.
+    undelivered: Vec<(u64, AccountId, FeedMessage)>,
     /// The last pending header, while it waits at the gate. The next one is built once it is signed.
     signing: Option<Header>,
     pub submitter: Submitter,
@@ -80,7 +82,25 @@ impl Payer {
         self.submitter.submit_batch(step, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
             if step.membership.registry.contains(payee) {
-                step.send(payee, FeedMessage::Remittances { index, proof });
+                let message = FeedMessage::Remittances { index, proof };
+                if !step.peers.is_connected(payee) {
+                    self.undelivered.push((index, payee, message.clone()));
+                }
+                step.send(payee, message);
+            }
+        }
+    }
+
+    /// Resends the remittances of uncertified batches to payees that have connected since. Those batches
+    /// are certified as soon as a partition heals, and their ids would be on this member's disks alone.
+    fn resend_remittances(&mut self, step: &mut Step) {
+        let head_index = step.state().cut().get_index(step.member);
+        let is_due = |(index, payee, _): &mut (u64, AccountId, FeedMessage)| {
+            *index <= head_index || step.peers.is_connected(*payee)
+        };
+        for (index, payee, message) in Vec::from_iter(self.undelivered.extract_if(.., is_due)) {
+            if index > head_index {
+                step.send(payee, message);
             }
         }
     }
@@ -98,6 +118,7 @@ impl Payer {
         }
         let last_pending = step.state().outbox().pending().last().map(|pending| &pending.header);
         self.signing.take_if(|header| last_pending != Some(header));
+        self.resend_remittances(step);
         self.submitter.advance(step, chain, pacemaker, ranking);
         if is_chain_sealed(step) {
             self.lock_outstanding_batches(step);

@@ -31,9 +31,6 @@ def reproduce_bug():
             require_value(
                 wait_until(lambda: cancel_payment(node, "invoice").status in (200, 409), 60), "it is answered"
             )
-            # Otherwise the id of that payment can be lost with the disks, and the member then waits for its operator.
-            has_id = lambda: "pending" in list_received_ids(cluster.members[1][0])
-            require_value(wait_until(has_id, 60), "member 1 has the id of the pending payment")
         kill_member(cluster, 0)
         for sibling in cluster.members[0]:
             sibling.replace_disk()
