@@ -16,6 +16,7 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A row with only an id is paid again under a rewritten id of the same format | `01/02/2027` and `02/01/2027`, or two 18-digit numbers that end in `345` and `000`, are also the ids of two legitimate payments of one fee. The rows and the history are equal in both cases, so a rule can only stop both. The 35-day window does that for equal memos, at the price of an override for weekly fees. Without that limit, or within a file, every recurring fee would stop. |
 | A proxy that decodes paths turns the cancellation of `a/` into that of `a` | The node receives equal bytes for both, so it could refuse the first only by refusing every cancellation of `a`. New ids cannot have that form. A client knows the id that it meant, so `kupari cancel` compares it with the result of a lookup first. |
 | An instruction in a title or a note is ignored | Text that forbids a payment is an open set, and so are company names and harmless notes. Stopping for every unknown text would stop every ordinary export. Dates have a shape, so those are found. |
+| A trio reports a rollback with two empty disks, one of which was never filled | Take a volume snapshot of the remaining node while the third is unfilled. In one run nothing more happens. In another the third is filled, the member pays, all machines are lost, and the snapshot starts beside two empty disks. The three disks are equal in both runs, whatever the node wrote, including a durable exclusion. So a rule reports both or neither. A needless report costs a confirmation, and a missing one can pay twice. Only a record at other members would separate the runs, and a trio must recover without them. |
 | A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
 | A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |
 | A machine that hears too few others dates an event or a settlement by its wrong clock | It has no second clock. A ledger that waited for one would end settlement by a single member. Later settlements cannot return to the true date, because a statement of tomorrow has made today `complete`, and clients have booked that day. |

@@ -14,7 +14,8 @@ A rollback leaves two histories: the one that continues, and one in a backup or 
 
 The discarded log says how many ids had failed at its end. If the retained hashes reach back that far, no later cancellation is forgotten, and its queue returns whole.
 A voter now also keeps its log if an unmarked log of a higher ballot wins a recovery that no third intact log takes part in. An id that the two histories used for different payments can keep only one, so the node logs the other.
-Only the node that requeues answers 503 meanwhile. Its siblings do not know of that log, and answer as after any reported rollback.
+Every message to a sibling says whether a requeue is pending, and the leader answers lookups of unknown ids with 503 meanwhile. At first it kept that statement for ever if the sibling stopped.
+Dropping it when the link closes would answer 404 during a mere restart, so it expires after the 60 s of silence after which a trio excludes a node. The leader then answers as after any reported rollback.
 
 ## A restore beside running siblings
 

@@ -120,9 +120,14 @@ impl Replica {
         self.is_requeueing = is_requeueing;
     }
 
-    /// Returns whether this node or a sibling has such a log.
+    /// Returns whether this node or a sibling has such a log. A sibling's statement outlasts its restart,
+    /// and expires after a silence of `exclusion_ms`, because that node may never return.
     pub fn is_requeue_pending(&self) -> bool {
-        self.is_requeueing || self.siblings.values().any(|sibling| sibling.is_requeueing)
+        let timeout_ms = self.config.timeouts.exclusion_ms;
+        self.is_requeueing
+            || self.siblings.values().any(|sibling| {
+                sibling.is_requeueing && !self.clock.has_elapsed(sibling.heard_ms, timeout_ms)
+            })
     }
 
     /// Makes the log intact, and the disk too once `intact_index` is durable.

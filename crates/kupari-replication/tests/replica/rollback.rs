@@ -27,6 +27,29 @@ fn loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_wri
     assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, leader));
 }
 
+/// The copy is the only disk, whether or not the member has continued. So a rule that reported no
+/// rollback for the disk from which it was taken would hide this one.
+#[test]
+fn copy_from_before_the_third_disk_was_filled_is_a_rollback_beside_two_empty_disks() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.nodes[2].is_disk_stalled = true;
+    cluster.wait_for_leader(0, 1_000);
+    stop_node(&mut cluster, 2);
+    cluster.commit(0, 1);
+    cluster.run_for(100);
+    let copy = cluster.nodes[1].disk.clone();
+
+    cluster.nodes[2].is_disk_stalled = false;
+    cluster.restart_with_disk(2, StoredLog::default());
+    let leader = cluster.wait_for_sync(5_000);
+    cluster.commit(leader, 1);
+
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.restart_with_disk(1, copy);
+    let leader = recover_member(&mut cluster, &[Empty, Intact, Empty], &StoredLog::default());
+    assert!(has_reported_rollback(&cluster, leader));
+}
+
 #[test]
 fn loss_of_either_disk_is_no_rollback_at_any_step_of_an_excluded_nodes_refill() {
     for (lost_node, step_count) in (0..2).flat_map(|node| (0..40).map(move |step| (node, step))) {
@@ -322,20 +345,30 @@ fn sole_survivors_log_is_no_rollback_for_the_only_address_unless_another_node_co
     }
 }
 
-/// A known issue: the leader keeps the last `is_requeueing` of a sibling that has stopped.
 #[test]
-#[should_panic(expected = "the leader still waits for the requeue of a stopped sibling")]
 fn requeue_of_a_stopped_sibling_does_not_stay_pending() {
-    let mut cluster = Cluster::start(3);
-    let leader = cluster.wait_for_sync(1_000);
-    let follower = (leader + 1) % 3;
-    cluster.get_process(follower).replica.set_requeueing(true);
-    cluster.wait_until(1_000, |cluster| cluster.get_replica(leader).is_requeue_pending());
-    cluster.crash(follower);
-    cluster.report_stopped(follower);
-    cluster.run_for(60_000);
-    assert!(
-        !cluster.get_replica(leader).is_requeue_pending(),
-        "the leader still waits for the requeue of a stopped sibling"
-    );
+    for is_stop_reported in [true, false] {
+        let mut cluster = Cluster::start(3);
+        let leader = cluster.wait_for_sync(1_000);
+        let follower = (leader + 1) % 3;
+        let start_requeue = |cluster: &mut Cluster| {
+            cluster.get_process(follower).replica.set_requeueing(true);
+            cluster.wait_until(1_000, |cluster| cluster.get_replica(leader).is_requeue_pending());
+        };
+        start_requeue(&mut cluster);
+        cluster.run_for(120_000);
+        cluster.crash(follower);
+        if is_stop_reported {
+            cluster.report_stopped(follower);
+        }
+        cluster.run_for(30_000);
+        assert!(cluster.get_replica(leader).is_requeue_pending(), "the sibling may be restarting");
+        cluster.run_for(30_100);
+        assert!(
+            !cluster.get_replica(leader).is_requeue_pending(),
+            "the leader still waits for the requeue of a stopped sibling"
+        );
+        cluster.restart(follower);
+        start_requeue(&mut cluster);
+    }
 }
