@@ -28,3 +28,9 @@ Byzantine members, power loss, dissolution, owner keys, the expiry of tokens and
 The scenario `cancellation_reports_unbacked_failure` missed its set-up once in CI. Its payer signs a batch while it is cut off, and loses its disks right after the partition heals.
 That lost the batch's id in 15 of 30 runs, against none before the new submission rules. The remittances were sent once, into the partition, and the batch is now certified as soon as the links return.
 A payer now resends them when the payee connects, and 20 of 20 runs kept the id. The scenario is unchanged.
+
+## The cause of the first finding
+
+The guess was that a payee stored only the remittances of its locks. That gap was real, and its test passes now, but with it closed the script still lost ids in 11 of 24 runs.
+Logs showed a resumed payee that read three of the four remittances in its socket. Its answer to a ping failed, because the payer was dead, and that error closed the link with the rest unread.
+A link now reads to the end after a reset, and the script lost no id in 30 runs with a window of 16.

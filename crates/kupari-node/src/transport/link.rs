@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kupari_pool::{Lease, Pool};
@@ -22,6 +24,9 @@ use super::writer::{SharedScheduler, write_frames};
 
 /// The memory that a queued message occupies besides its bytes.
 const QUEUED_MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// How long a link still reads after the remote end has reset it. The socket may hold the last messages of
+/// a node that has lost its disks since, and so the only copy of payment ids.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first byte of the transport's own message, which tells a peer whether its sender leads, and a
 /// sibling who leads the other members. No message of the protocol starts with it.
 pub(super) const ROLE_TAG: u8 = 0xff;
@@ -134,13 +139,20 @@ impl LinkGroup {
                     }
                     Received::Message(message) => report(Ok(message)),
                 });
+            let writing = async {
+                let Err(error) = write_frames(writer, limits, &scheduler, id, &wakeup).await;
+                if matches!(error.kind(), BrokenPipe | ConnectionReset) {
+                    tokio::time::sleep(DRAIN_TIMEOUT).await;
+                }
+                error
+            };
             tokio::select! {
                 biased;
                 _ = closed => {}
                 () = eviction.cancelled() => {
                     report(Err(io::Error::other("other links need the memory of this link")));
                 }
-                Err(error) = write_frames(writer, limits, &scheduler, id, &wakeup) => report(Err(error)),
+                error = writing => report(Err(error)),
                 Err(error) = reading => {
                     // Links close without a TLS alert. The frame headers reveal a truncated message.
                     let is_closed = error.kind() == io::ErrorKind::UnexpectedEof;

@@ -250,3 +250,24 @@ async fn standby_node_gets_member_traffic_only_once_it_leads() {
     let expected = Event::Message { from: create_peer(0), bytes: "certificate".into() };
     assert_eq!(standby.receive_event(create_peer(0)).await, expected);
 }
+
+#[tokio::test]
+async fn messages_in_the_socket_are_delivered_after_the_sender_resets_the_connection() {
+    let fixture = Fixture::new(2);
+    let mut node = fixture.start_listening_leader(0, 1);
+    let handshaker = fixture.create_handshaker(create_node_id(1, 0), 1);
+    let mut stream = fixture.dial(&handshaker).await.unwrap().stream;
+    node.expect_link(create_peer(1), true).await;
+    // These exceed the receive window, and the answer to each ping is a write that fails.
+    let ping = FrameHeader::Ping(0).to_bytes().to_vec();
+    let frames = (0..100).map(|index| [ping.clone(), encode_frames(&[index])].concat());
+    stream.write_all(&Vec::from_iter(frames.flatten())).await.unwrap();
+    stream.flush().await.unwrap();
+    let socket = socket2::SockRef::from(stream.get_ref().0.get_ref());
+    socket.set_linger(Some(Duration::ZERO)).unwrap();
+    drop(stream);
+    for index in 0..100 {
+        assert_eq!(node.receive_message(create_peer(1)).await, vec![index]);
+    }
+    node.expect_link(create_peer(1), false).await;
+}
