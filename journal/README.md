@@ -7,6 +7,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 - [Tokens, approvals, holds and atomic requests](decisions/access-control.md)
 - [Account ids and the parts of a membership](decisions/account-ids.md)
+- [Admitting members](decisions/admitting-members.md)
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)

@@ -144,7 +144,7 @@ impl LedgerClient {
                 continue;
             }
             let view: LedgerView = self.verify_statement(status, &body)?;
-            if view.accounts.len() != self.membership.registry.account_count()
+            if view.accounts.len() < self.membership.config.ledger_payee().index()
                 || after_height.is_some_and(|height| view.height <= height)
             {
                 return Err(LedgerError::Malformed(status));
@@ -178,9 +178,8 @@ impl LedgerClient {
         nonce: u64,
         time_ms: u64,
     ) -> Result<LedgerUpdate, LedgerError> {
-        let (membership, after) =
-            (&self.membership, self.get_current_view(nonce).await?.get_block_id());
-        let head_indexes = vec![0; membership.registry.account_count()];
+        let (membership, view) = (&self.membership, self.get_current_view(nonce).await?);
+        let (after, head_indexes) = (view.get_block_id(), vec![0; view.accounts.len()]);
         let query = UpdateQuery { after, head_indexes, time_ms, ..UpdateQuery::default() };
         let verify_answer = |answer: UpdateAnswer| {
             let signed_view = answer.view.expand(None)?;

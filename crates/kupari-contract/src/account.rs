@@ -26,8 +26,9 @@ pub(crate) struct Flows {
 
 impl Flows {
     pub(crate) fn from_cut(membership: &Membership, cut: &Cut, member: AccountId) -> Self {
+        let is_placeholder = member == membership.config.ledger_payee();
         Self {
-            inflow: cut.get_inflow(member),
+            inflow: if is_placeholder { 0 } else { cut.get_inflow(member) },
             outflow: cut.get_outflow(member),
             withdrawals: cut.get_totals(member).get(membership.config.ledger_payee()),
             next_sequence: cut.get_next_sequence(member),

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
-    AccountView, Block, FraudProof, FraudProofError, Governance, LedgerStatement, LedgerView,
-    Lineage, SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
+    AccountView, ApplicationError, Block, FraudProof, FraudProofError, Governance, LedgerStatement,
+    LedgerView, Lineage, SettlementBlock, SignedTransaction, Transaction, TransferKind,
+    WalletTransfer,
 };
 use kupari_types::{
     AccountId, CertificateVerifier, Cut, CutEntry, CutError, Digest, Generation, Membership,
@@ -24,7 +25,7 @@ const REWARD_DIVISOR: u64 = 10;
 pub(crate) const VERIFIED_CERTIFICATE_CAPACITY: usize = 8_192;
 
 /// Why a transaction changed nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ExecutionError {
     #[error(transparent)]
@@ -73,6 +74,12 @@ pub enum ExecutionError {
         "a member is open, and no change of the committee has lacked a quorum for two closing windows"
     )]
     NotDissolvable,
+    #[error(transparent)]
+    InvalidApplication(#[from] ApplicationError),
+    #[error("the network is dissolved, or has too many open applications")]
+    ApplicationsClosed,
+    #[error("the issuer has not confirmed application {0}, or it has lapsed or been admitted")]
+    UnknownApplication(Digest),
 }
 
 /// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
@@ -245,7 +252,7 @@ impl Contract {
         let mut statuses = Vec::with_capacity(transactions.len());
         for AuthenticatedTransaction { id, signed, .. } in transactions {
             let result = self.execute_transaction(&signed);
-            let outcome = match result {
+            let outcome = match &result {
                 Ok(true) => Outcome::Applied { height },
                 Ok(false) => Outcome::Redundant { height },
                 Err(error) => Outcome::Rejected { height, reason: error.to_string() },
@@ -300,6 +307,8 @@ impl Contract {
                 self.swap_writer_record(get_sender(), committee_version, [expected, record])
             }
             Transaction::Owner(request) => self.execute_owner_request(request),
+            Transaction::ConfirmApplication(application) => self.add_application(application),
+            Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
             Transaction::Ready => Ok(self.add_ready(get_sender())),
             Transaction::ReportHandover { epoch, requests } => {
                 Ok(self.add_handover_report(get_sender(), *epoch, requests))
@@ -396,8 +405,8 @@ impl Contract {
         let ContractState { accounts, accepted, settlements, .. } = &mut self.state;
         let cut = settlements.pop_matured_cut(height, time_ms);
         for (member, account) in self.membership.registry.accounts().zip(accounts.iter_mut()) {
-            if let Some(cut) = &cut {
-                account.mature_flows(cut.flows[member.index()]);
+            if let Some(&flows) = cut.as_ref().and_then(|cut| cut.flows.get(member.index())) {
+                account.mature_flows(flows);
             }
             account.release_funds(height, accepted.get_outflow(member));
         }

@@ -35,7 +35,8 @@ impl DepositIndex {
         }
         let is_deposit = |transfer: &&WalletTransfer| transfer.kind == TransferKind::Deposit;
         let mut known_totals = Vec::from_iter(membership.registry.accounts().map(|member| {
-            let opening_deposit = membership.config.genesis().members[member.index()].deposit_minor;
+            let opening_deposit =
+                membership.registry.find_record(member).map_or(0, |it| it.deposit_minor);
             self.get_total(member.index()) + u128::from(opening_deposit)
         }));
         for deposit in transfers.iter().filter(is_deposit) {

@@ -17,10 +17,10 @@ impl Contract {
     /// Notes that `sender` is ready, if a handover waits. Returns whether that is new.
     pub(crate) fn add_ready(&mut self, sender: AccountId) -> bool {
         let (governance, height) = (&mut self.state.governance, self.state.height);
-        governance.find_next_committee(&self.membership).is_some_and(|next| {
-            (next.contains(sender) || self.membership.committee.contains(sender))
-                && governance.ready_heights.insert(sender, height) != Some(height)
-        })
+        let is_awaited = governance.arrivals.contains(sender) && !governance.roster.is_joint()
+            || self.membership.committee.contains(sender)
+                && governance.find_next_committee(&self.membership).is_some();
+        is_awaited && governance.ready_heights.insert(sender, height) != Some(height)
     }
 
     /// Counts the report of `sender`, and keeps the highest of the pairs' `requests`. Returns whether
@@ -80,13 +80,16 @@ impl Contract {
     /// Without a ready quorum of the new committee, the joint epoch would stop all payments.
     fn start_handover(&mut self) {
         let (governance, height) = (&mut self.state.governance, self.state.height);
+        governance
+            .ready_heights
+            .retain(|_, ready_height| height < *ready_height + READY_BLOCK_COUNT);
+        let accounts = &self.state.accounts;
+        governance.arrivals =
+            governance.arrivals.iter().filter(|it| accounts[it.index()].is_active()).collect();
         let Some(next) = governance.find_next_committee(&self.membership) else {
             (governance.ready_heights, governance.stall_height) = Default::default();
             return;
         };
-        governance
-            .ready_heights
-            .retain(|_, ready_height| height < *ready_height + READY_BLOCK_COUNT);
         let ready_members = MemberSet::from_iter(governance.ready_heights.keys().copied());
         if !self.membership.committee.has_quorum(&ready_members) {
             governance.stall_height.get_or_insert(height);
@@ -96,6 +99,8 @@ impl Contract {
         if next.has_quorum(&ready_members) {
             (governance.ready_heights, governance.departures) = Default::default();
             governance.next_fault_tolerance = None;
+            governance.arrivals =
+                governance.arrivals.iter().filter(|&it| !next.contains(it)).collect();
             self.start_epoch(|roster| roster.start_handover(next));
         }
     }
@@ -157,6 +162,11 @@ impl Contract {
         {
             governance.first_bonded_epoch = governance.first_bonded_epoch.max(epoch);
         }
+        // An account that was never in a committee has no epoch whose expiry leaves time for evidence.
+        let is_late = |member, closing_height| {
+            (0..=membership.epoch()).any(|epoch| membership.is_endorser(epoch, member))
+                || compute_closing_height(membership, closing_height) <= state.height
+        };
         let mut unbonded = Vec::new();
         for (member, account) in membership.registry.accounts().zip(&mut state.accounts) {
             let mut bonded_epochs = governance.first_bonded_epoch..=membership.epoch();
@@ -165,6 +175,7 @@ impl Contract {
                 && !account.is_slashed
                 && !governance.roster.is_unbonded(member)
                 && !bonded_epochs.any(|epoch| membership.is_endorser(epoch, member))
+                && account.closing_height.is_some_and(|height| is_late(member, height))
             {
                 let bond = std::mem::take(&mut account.bond);
                 account.wallet += u128::from(bond) + account.rewarded;

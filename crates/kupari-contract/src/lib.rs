@@ -6,6 +6,7 @@
 //! with one thread.
 
 mod account;
+mod admission;
 mod checkpoint;
 mod contract;
 mod demands;

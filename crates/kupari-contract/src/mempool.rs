@@ -169,6 +169,10 @@ impl Mempool {
     pub fn finish_block(&mut self, executed: &ExecutedBlock) {
         self.view = executed.view.clone();
         self.membership = self.membership.with_roster(&self.view.governance.roster);
+        let account_count = self.membership.registry.account_count();
+        self.account_transactions.resize(account_count, Vec::new());
+        self.seals.add_accounts(account_count);
+        self.checkpoints.add_accounts(&self.membership);
         self.proofs.finish_block(&self.membership);
         self.outcomes
             .extend(executed.statuses.iter().map(|status| (status.id, status.outcome.clone())));

@@ -1,7 +1,7 @@
 //! Owners' requests: their keys, leaving, votes and the dissolution.
 
 use kupari_types::crypto::PublicKey;
-use kupari_types::ledger::{Motion, OwnerAction, SignedOwnerRequest, Tally};
+use kupari_types::ledger::{Governance, Motion, OwnerAction, SignedOwnerRequest, Tally};
 use kupari_types::{AccountId, MemberSet};
 
 use crate::contract::compute_closing_height;
@@ -60,8 +60,7 @@ impl Contract {
     }
 
     fn set_owner_key(&mut self, account: AccountId, key: PublicKey) -> Result<(), ExecutionError> {
-        let members = &self.membership.config.genesis().members;
-        if !key.is_valid() || members.iter().any(|member| member.signing_key == key) {
+        if !self.membership.is_valid_owner_key(key) {
             return Err(ExecutionError::InvalidOwnerKey);
         }
         self.state.governance.owners.entry(account).or_default().key = Some(key);
@@ -71,6 +70,7 @@ impl Contract {
     /// Closes `account`, and omits it from the next committee.
     fn remove_member(&mut self, account: AccountId) {
         self.close_account(account);
+        self.state.governance.arrivals.remove(account);
         if self.membership.get_latest_committees()[1].contains(account) {
             self.state.governance.departures.insert(account);
         }
@@ -111,11 +111,14 @@ impl Contract {
     fn validate_motion(&self, motion: Motion) -> Result<(), ExecutionError> {
         let committee = self.membership.get_latest_committees()[1];
         match motion {
-            Motion::Evict(member) if !self.membership.registry.contains(member) => {
+            Motion::Evict(member) if self.membership.registry.find_record(member).is_none() => {
                 Err(ExecutionError::NotInCommittee(member))
             }
             Motion::SetFaultTolerance(count) if count as usize >= committee.member_count() => {
                 Err(ExecutionError::InvalidFaultTolerance(committee.member_count()))
+            }
+            Motion::Admit(digest) if !self.state.governance.applications.contains_key(&digest) => {
+                Err(ExecutionError::UnknownApplication(digest))
             }
             _ => Ok(()),
         }
@@ -124,16 +127,18 @@ impl Contract {
     fn execute_motion(&mut self, motion: Motion) {
         match motion {
             Motion::Evict(member) => self.remove_member(member),
+            Motion::Admit(digest) => self.admit_member(&digest),
             Motion::SetFaultTolerance(count) => {
                 self.state.governance.next_fault_tolerance = Some(count)
             }
         }
     }
 
-    /// Deletes the tallies whose first vote is one closing window old.
+    /// Deletes the applications and tallies that are one closing window old.
     pub(crate) fn expire_votes(&mut self) {
         let (membership, height) = (&self.membership, self.state.height);
-        let votes = &mut self.state.governance.votes;
+        let Governance { votes, applications, .. } = &mut self.state.governance;
+        applications.retain(|_, (_, expiry_height)| height < *expiry_height);
         votes.retain(|_, tally| height < compute_closing_height(membership, tally.start_height));
     }
 

@@ -44,6 +44,7 @@ impl HeadPool {
         if view.governance.roster.extends(self.membership.roster()) {
             self.membership = self.membership.with_roster(&view.governance.roster);
             self.verifier.update_membership(&self.membership);
+            self.entries.resize(self.membership.registry.account_count(), BTreeMap::new());
         }
     }
 
@@ -60,21 +61,24 @@ impl HeadPool {
     /// Returns the greatest cut that the accounts of `view` fund. A member's cut may have a head that
     /// spends a payment which a seal has omitted, so an insolvent head is replaced by an earlier one.
     pub fn select_solvent_cut(&self, view: &LedgerView) -> Cut {
+        let membership = self.membership.with_roster(&view.governance.roster);
         // The accepted cut of `view` has every retired head that is not forged.
         let is_acceptable = |entry: &&CutEntry| {
-            view.governance.accepts_head(&entry.head)
-                || entry.head.header().index <= view.get_account(entry.payer()).accepted_index
+            let payee_count = membership.registry.payee_count();
+            entry.totals.iter().all(|(payee, _)| payee.index() < payee_count)
+                && (view.governance.accepts_head(&entry.head)
+                    || entry.head.header().index <= view.get_account(entry.payer()).accepted_index)
         };
         let chains =
             self.entries.iter().map(|it| Vec::from_iter(it.values().filter(is_acceptable)));
-        let mut chains = Vec::from_iter(chains);
+        let mut chains = Vec::from_iter(chains.take(view.accounts.len()));
         loop {
-            let mut cut = Cut::new(&self.membership);
+            let mut cut = Cut::new(&membership);
             for entry in chains.iter().filter_map(|chain| chain.last()) {
                 cut.merge_entry(entry);
             }
             let insolvent_payers =
-                Vec::from_iter(self.membership.registry.accounts().filter(|&payer| {
+                Vec::from_iter(membership.registry.accounts().filter(|&payer| {
                     let limit =
                         view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
                     cut.get_outflow(payer) > limit
@@ -101,7 +105,8 @@ impl Contract {
         heads: &HeadPool,
         earlier_transfers: Vec<WalletTransfer>,
     ) -> Result<Self, IncompleteCut> {
-        let (membership, cut) = (&heads.membership, heads.select_solvent_cut(view));
+        let (membership, cut) =
+            (heads.membership.with_roster(&view.governance.roster), heads.select_solvent_cut(view));
         let mut contract = Self::from_view(membership.clone(), signer, view, earlier_transfers);
         let has_retired_epoch = view.governance.roster.get_first_live_epoch() > 0;
         for (payer, account) in membership.registry.accounts().zip(&view.accounts) {

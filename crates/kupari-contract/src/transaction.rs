@@ -1,6 +1,8 @@
 //! The checks of a transaction that need no ledger state.
 
+use kupari_types::crypto::Signature;
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::check_addresses;
 use kupari_types::ledger::{
     FraudProofError, MAX_DEMAND_COUNT, MAX_MOTION_COUNT, OwnerAction, SignedTransaction,
     Transaction,
@@ -25,9 +27,11 @@ pub enum AdmissionError {
     NotOwner(AccountId),
     #[error("the request has expired, or lacks the account's next serial number")]
     ObsoleteRequest,
+    #[error("a member needs 1 to 3 addresses, each a host name and a port")]
+    InvalidAddresses,
     #[error("a list has more than {0} items")]
     TooManyItems(usize),
-    #[error("a credit needs the signature of this network's issuer")]
+    #[error("a credit or an application needs the signature of this network's issuer")]
     NotIssuer,
     #[error("member {0} does not exist")]
     UnknownMember(AccountId),
@@ -65,6 +69,11 @@ impl AuthenticatedTransaction {
             return Err(AdmissionError::TooLarge { max_bytes });
         }
         let id = signed.compute_id(membership);
+        let check_issuer = |sender, signature: &Signature| {
+            let issuer_key = membership.config.genesis().get_issuer_key();
+            let is_issuer = sender == AccountId::ISSUER && issuer_key.verify(&id, signature);
+            is_issuer.then_some(()).ok_or(AdmissionError::NotIssuer)
+        };
         match (&signed.transaction, signed.authorization) {
             (Transaction::SubmitFraudProof(_) | Transaction::Owner(_), None) => {}
             (_, None) => return Err(AdmissionError::Unsigned),
@@ -73,13 +82,13 @@ impl AuthenticatedTransaction {
                 | Transaction::AliasedTransfer { credited_member: Some(member), .. }),
                 Some((sender, signature)),
             ) => {
-                let issuer_key = membership.config.genesis().get_issuer_key();
-                if sender != AccountId::ISSUER || !issuer_key.verify(&id, &signature) {
-                    return Err(AdmissionError::NotIssuer);
-                }
-                if !membership.registry.contains(member) {
+                check_issuer(sender, &signature)?;
+                if membership.registry.find_record(member).is_none() {
                     return Err(AdmissionError::UnknownMember(member));
                 }
+            }
+            (Transaction::ConfirmApplication(_), Some((sender, signature))) => {
+                check_issuer(sender, &signature)?
             }
             (_, Some((sender, signature))) => {
                 if !membership.registry.verifier().verify_signatures(&[(sender, id, signature)]) {
@@ -126,6 +135,15 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
             registers.iter().try_for_each(|register| check_length(register, 2))?;
             let pairs = registers.iter().map(|register| register[0].0);
             (membership.registry.are_ordered_accounts(pairs), true)
+        }
+        Transaction::SetAddresses(record) => {
+            check_addresses(&record.addresses).or(Err(AdmissionError::InvalidAddresses))?;
+            (true, true)
+        }
+        Transaction::ConfirmApplication(application) => {
+            check_addresses(&application.terms.addresses)
+                .or(Err(AdmissionError::InvalidAddresses))?;
+            (true, true)
         }
         Transaction::Owner(signed) => {
             if let OwnerAction::Vote { motions, .. } = &signed.request.action {

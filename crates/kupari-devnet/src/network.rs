@@ -20,9 +20,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kupari_client::{LedgerClient, MemberClient, NodeClient, TrustRoots, create_http_client};
-use kupari_files::{read_json, read_key_file, write_private_json};
-use kupari_types::Membership;
+use kupari_files::{read_json, read_key_file, read_roster_file, write_private_json};
 use kupari_types::crypto::SecretKeys;
+use kupari_types::{AccountId, Membership};
 
 use crate::{NodeId, Target};
 pub use layout::Layout;
@@ -108,6 +108,7 @@ impl Devnet {
         let manifest = Manifest::read(&directory)?;
         let membership =
             Arc::new(Membership::from_verified_keys(read_json(&manifest.genesis_file)?)?);
+        let membership = read_roster_file(&manifest.genesis_file, &membership)?;
         // A client holds one connection per node.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count();
         kupari_files::raise_open_file_limit(max_node_count as u64);
@@ -194,6 +195,17 @@ impl Devnet {
     /// Returns the base URL of the ledger.
     pub fn ledger_url(&self) -> &str {
         &self.0.manifest.ledger.url
+    }
+
+    /// Returns the account of `member`. The ids of added members skip the payee of withdrawals.
+    pub fn get_account(&self, member: u16) -> AccountId {
+        AccountId(u32::from(member) + u32::from(usize::from(member) >= self.options().member_count))
+    }
+
+    /// Returns the index of the member with `name`.
+    pub fn find_member(&self, name: &str) -> Option<u16> {
+        let account = self.membership().registry.find_account(name)?;
+        Some(account.0 as u16 - u16::from(account > self.membership().config.ledger_payee()))
     }
 
     /// Returns the registered name of `member`.

@@ -69,7 +69,7 @@ impl fmt::Display for Address {
 pub struct AddressBook(pub BTreeMap<String, Vec<Address>>);
 
 impl AddressBook {
-    /// Reads the file at `path` and returns the addresses of all members, in member order.
+    /// Reads the file at `path` and returns the addresses of all accounts, in order. Only founders need any.
     pub fn load(path: &Path, membership: &Membership) -> Result<Vec<Vec<Address>>> {
         read_json::<Self>(path)?
             .into_member_order(membership)
@@ -89,7 +89,8 @@ impl AddressBook {
             let name = membership.registry.get_name(member);
             let addresses = self.0.remove(name).unwrap_or_default();
             ensure!(
-                (1..=MAX_REPLICA_COUNT).contains(&addresses.len()),
+                (1..=MAX_REPLICA_COUNT).contains(&addresses.len())
+                    || addresses.is_empty() && member >= membership.config.ledger_payee(),
                 "member {name:?} has {} addresses, but must have 1 to {MAX_REPLICA_COUNT}",
                 addresses.len()
             );
@@ -97,6 +98,13 @@ impl AddressBook {
         };
         membership.registry.accounts().map(take_addresses).collect()
     }
+}
+
+/// Adds the `addresses` of `member` to the address book at `path`.
+pub fn add_addresses(path: &Path, member: &str, addresses: &[String]) -> Result<()> {
+    let mut book: AddressBook = read_json(path)?;
+    book.0.insert(member.to_owned(), addresses.iter().map(|it| it.parse()).collect::<Result<_>>()?);
+    crate::rewrite_json(path, &book)
 }
 
 #[cfg(test)]

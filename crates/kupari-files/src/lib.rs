@@ -12,10 +12,11 @@ mod height_store;
 mod key_file;
 mod open_file_limit;
 mod registration;
+mod roster_file;
 mod staging;
 pub mod table;
 
-pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT};
+pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT, add_addresses};
 pub use config_file::read_config;
 pub use deny_list::{DenyList, DenyRule};
 pub use durability::sync_parent;
@@ -29,16 +30,19 @@ pub use open_file_limit::raise_open_file_limit;
 pub use registration::{
     NetworkTerms, Registration, assemble_network, find_currency_symbol, parse_currency,
 };
+pub use roster_file::{EncodedRoster, read_roster_file, write_roster_file};
 pub use staging::{
     PRIVATE_MODE, PUBLIC_MODE, StagedFile, StagingDirectory, remove_abandoned_files, replace_file,
     rewrite_file,
 };
 
 /// The files that a running node reloads: where nodes are, and which of them to avoid.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Routes {
     /// The addresses of every member's nodes, in member and replica order.
     pub addresses: Vec<Vec<Address>>,
     /// The nodes with which nothing is exchanged.
     pub deny_list: DenyList,
+    /// The members that are dialed only at public IP addresses, because they chose their own addresses.
+    pub public_members: kupari_types::MemberSet,
 }

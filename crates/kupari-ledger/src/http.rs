@@ -29,6 +29,7 @@ use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
 use kupari_types::Digest;
+use kupari_types::MAX_MEMBER_COUNT;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::SettledHeadQuery;
 use kupari_types::ledger::api::{
@@ -89,9 +90,8 @@ impl Server {
 type ServerState = State<Arc<Server>>;
 
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
-    let response_pools: Arc<[Pool]> = (0..shared.membership.get().registry.account_count())
-        .map(|_| Pool::new(MAX_UNREAD_RESPONSES))
-        .collect();
+    let response_pools: Arc<[Pool]> =
+        (0..MAX_MEMBER_COUNT).map(|_| Pool::new(MAX_UNREAD_RESPONSES)).collect();
     let server = Server {
         access: access.clone(),
         shared,

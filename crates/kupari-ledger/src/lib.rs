@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use kupari_pool::bind_listener;
-use kupari_types::Membership;
+use kupari_types::LatestMembership;
 use kupari_types::crypto::SecretKeys;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -44,7 +44,7 @@ pub async fn run_ledger(config: &Config) -> Result<()> {
     let producer = Producer::new(membership.clone(), keys.clone(), config).await?;
     let shared = producer.get_shared();
     shared.rollback.check_marker(&shared.get_publication().view)?;
-    let endpoint = Endpoint::bind(config, &membership, &keys)?;
+    let endpoint = Endpoint::bind(config, producer.get_shared().membership.clone(), &keys)?;
     let mut router = http::create_router(endpoint.access.clone(), shared.clone());
     let needs_founders = first_block::needs_founders(&shared, &config.data_directory);
     if needs_founders {
@@ -74,7 +74,8 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    fn bind(config: &Config, membership: &Arc<Membership>, keys: &SecretKeys) -> Result<Self> {
+    fn bind(config: &Config, latest: LatestMembership, keys: &SecretKeys) -> Result<Self> {
+        let membership = latest.get();
         // Every node holds a connection or two.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count();
         let required_count = FILE_DESCRIPTOR_COUNT + 2 * max_node_count as u64;
@@ -88,7 +89,7 @@ impl Endpoint {
         let listener = bind_listener(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         tracing::info!(address = %listener.local_addr()?, "ledger is listening");
-        let access = http::AccessControl::new(membership.clone(), config.allow_plaintext).into();
+        let access = http::AccessControl::new(latest.clone(), config.allow_plaintext).into();
         Ok(Self { listener, tls: http::create_tls_acceptor(keys)?, access, max_connections })
     }
 

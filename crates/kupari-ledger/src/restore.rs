@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use kupari_contract::{Contract, IncompleteCut};
+use kupari_types::LatestMembership;
 use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::LedgerView;
@@ -71,7 +72,8 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
     let restore = Restore::open(config, membership.into(), keys)?;
     let collector = Arc::new(Mutex::new(restore.create_collector()?));
-    let endpoint = Endpoint::bind(config, &restore.membership, &restore.keys)?;
+    let endpoint =
+        Endpoint::bind(config, LatestMembership::new(restore.membership.clone()), &restore.keys)?;
     let router = http::create_restore_router(endpoint.access.clone(), collector.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},
@@ -136,6 +138,7 @@ impl Restore {
     fn open(config: &Config, membership: Arc<Membership>, keys: Arc<SecretKeys>) -> Result<Self> {
         let storage = open_storage(config.get_paths(), &membership, &keys)?;
         let stored = read_intact_contract(&storage, &membership, &keys)?;
+        let membership = stored.as_ref().map_or(membership, |it| it.membership().clone());
         Ok(Self { membership, keys, storage, rollback: RollbackDetector::new(config), stored })
     }
 

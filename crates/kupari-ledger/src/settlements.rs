@@ -104,6 +104,8 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
             let Some(MaturedCut { block, accounts }) = self.find_matured_cut(number)? else {
                 break;
             };
+            // The member was admitted later.
+            let Some(&account) = accounts.get(member.index()) else { break };
             number = block.number - 1;
             if omitted_numbers.contains(&block.number) {
                 continue;
@@ -115,7 +117,7 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
                 };
                 pairs = SettledPair::list_from_chains(&chains, member);
             }
-            settlements.push(Settlement { block, account: accounts[member.index()], pairs });
+            settlements.push(Settlement { block, account, pairs });
             before_ms = query.is_daily.then(|| block.get_day_start_ms());
         }
         Ok(SettlementList { query: *query, settlements })

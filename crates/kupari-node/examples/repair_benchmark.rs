@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Buf, Bytes};
-use kupari_files::{DenyList, Routes};
+use kupari_files::Routes;
 use kupari_node::transport::{Endpoint, Event, NodeId, Transport, bind_listener};
 use kupari_protocol::scheduler::{Class, Traffic};
 use kupari_types::AccountId;
@@ -67,8 +67,7 @@ fn start_network() -> Result<Transport> {
     let mut addresses = vec![Vec::new(); network.keys.len()];
     let start_leader = |member: AccountId, addresses| {
         let listener = Arc::new(bind_listener(([127, 0, 0, 2], 0).into())?);
-        let (address, routes) =
-            (listener.local_addr()?, Routes { addresses, deny_list: DenyList::default() });
+        let (address, routes) = (listener.local_addr()?, Routes { addresses, ..Routes::default() });
         let (node, keys) = (NodeId { member, replica: 0 }, &network.keys[member.index()]);
         let mut transport =
             Transport::start(network.membership.clone(), node, keys, listener, routes)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kupari_files::{DenyList, Routes};
+use kupari_files::Routes;
 use kupari_node::transport::{Event, NodeId, Transport, bind_listener};
 use kupari_protocol::scheduler::Traffic;
 use kupari_types::AccountId;
@@ -34,7 +34,7 @@ fn main() -> Result<()> {
     }
     let start_transport = |index: usize| {
         let _context = get_runtime(index).enter();
-        let mut routes = Routes { addresses: addresses.clone(), deny_list: DenyList::default() };
+        let mut routes = Routes { addresses: addresses.clone(), ..Routes::default() };
         if index > 0 {
             // A spoke knows no address, so it only accepts.
             routes.addresses.iter_mut().for_each(Vec::clear);

@@ -4,6 +4,7 @@ mod driver;
 mod entry_fetcher;
 mod read_queue;
 mod requeue;
+pub(crate) mod routes;
 mod tasks;
 
 use std::path::Path;

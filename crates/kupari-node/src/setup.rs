@@ -3,8 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::ledger_link::ViewStore;
 use anyhow::{Context, Result, ensure};
+use kupari_files::read_roster_file;
 use kupari_files::{AddressBook, DenyList, Routes, read_json, read_key_file, write_json};
+use kupari_types::LatestMembership;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
 use kupari_types::{AccountId, Digest, Membership};
@@ -75,13 +78,14 @@ impl Setup {
         let (name, genesis_file) = (&config.member, config.genesis_file.display());
         let membership = Membership::from_verified_keys(read_json(&config.genesis_file)?)
             .with_context(|| format!("invalid genesis file {genesis_file}"))?;
+        let membership = load_latest_membership(&config, &membership.into())?;
         let member = membership
             .registry
             .find_account(name)
             .with_context(|| format!("member {name:?} is not in {genesis_file}"))?;
 
         let keys = read_key_file(&config.key_file)?;
-        let record = &membership.config.genesis().members[member.index()];
+        let record = membership.registry.get_record(member);
         ensure!(
             keys.create_member_record(name.clone(), record.deposit_minor, record.bond_minor)
                 == *record,
@@ -103,7 +107,7 @@ impl Setup {
             "lost_replicas contains this node's own replica {}",
             config.replica
         );
-        Ok(Self { config, membership: membership.into(), member, keys: keys.into(), replica_count })
+        Ok(Self { config, membership, member, keys: keys.into(), replica_count })
     }
 
     /// Returns the member's nodes that are not declared lost.
@@ -114,18 +118,19 @@ impl Setup {
 
     /// Reads the address book and `deny_file`. Lost replicas are denied too.
     pub fn load_routes(&self) -> Result<Routes> {
-        let addresses = AddressBook::load(&self.config.address_book_file, &self.membership)?;
+        let membership = load_latest_membership(&self.config, &self.membership)?;
+        let addresses = AddressBook::load(&self.config.address_book_file, &membership)?;
         ensure!(
             addresses[self.member.index()].len() == self.replica_count,
             "the address book must keep {} addresses for this node's member",
             self.replica_count
         );
-        let load_deny_list = |path| DenyList::load(path, &self.membership);
+        let load_deny_list = |path| DenyList::load(path, &membership);
         let deny_list = self.config.deny_file.as_deref().map(load_deny_list).transpose()?;
         let mut deny_list = deny_list.unwrap_or_default();
         let lost_replicas = self.config.lost_replicas.iter();
         deny_list.0.extend(lost_replicas.map(|&replica| (self.member, Some(replica))));
-        Ok(Routes { addresses, deny_list })
+        Ok(Routes { addresses, deny_list, ..Routes::default() })
     }
 
     /// Compares the network with the data directory's stamp. If that is missing or damaged,
@@ -160,6 +165,18 @@ impl Setup {
         self.membership.config.genesis().verify_keys().with_context(create_context)?;
         Ok(Some(NetworkStamp { network_id, replica_count }))
     }
+}
+
+/// Returns `known` with the latest roster on this machine: the one beside the genesis file, or the stored view's.
+fn load_latest_membership(config: &Config, known: &Arc<Membership>) -> Result<Arc<Membership>> {
+    let latest = LatestMembership::new(known.clone());
+    latest.update(&read_roster_file(&config.genesis_file, known)?);
+    if let Some((view, _)) =
+        ViewStore::from_directory(known.clone(), &config.data_directory).read_view()
+    {
+        latest.update(&known.with_roster(&view.governance.roster));
+    }
+    Ok(latest.get().clone())
 }
 
 #[cfg(test)]

@@ -56,7 +56,7 @@ use kupari_protocol::scheduler::{
 };
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, LatestMembership, Membership};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
@@ -182,7 +182,7 @@ impl Transport {
         });
         let handshaker = Arc::new(Handshaker {
             policy: Mutex::new(Policy::new(&membership)),
-            membership,
+            membership: LatestMembership::new(membership),
             local,
             replica_count: routes.addresses[local.member.index()].len() as u8,
             tls: Tls::new(keys).map_err(io::Error::other)?,
@@ -212,17 +212,26 @@ impl Transport {
         Ok(transport)
     }
 
+    /// Accepts links of the accounts in `membership`. [`Transport::set_routes`] then dials them.
+    pub fn set_membership(&mut self, membership: &Arc<Membership>) {
+        let account_count = membership.registry.account_count();
+        self.peers.budget.iter().for_each(|budget| budget.add_accounts(account_count));
+        self.forwarding.allowances.add_accounts(account_count);
+        self.connector.handshaker.membership.update(membership);
+    }
+
     /// Closes the links that `routes` denies, and dials every endpoint without a link at once.
     pub fn set_routes(&mut self, routes: Routes) {
         self.addresses = routes.addresses;
         self.connector.handshaker.lock_policy().deny_list = routes.deny_list;
+        self.connector.handshaker.lock_policy().public_members = routes.public_members;
         self.apply_policy();
     }
 
     /// Sets whether the other members should send their messages to this node.
     pub fn set_leading(&mut self, is_leading: bool) {
         self.update_role(|policy| policy.is_leading = is_leading);
-        for member in self.connector.handshaker.membership.clone().registry.accounts() {
+        for member in self.connector.handshaker.membership.get().clone().registry.accounts() {
             self.send_on_all_links(member, |link| link.announce_role(is_leading));
         }
     }
@@ -256,7 +265,10 @@ impl Transport {
     /// Fails if another process runs with this node's identity, and was connected first.
     pub fn check_identity(&self) -> Result<(), DuplicateNodeError> {
         let handshaker = &self.connector.handshaker;
-        handshaker.lock_policy().identities.check_unique(&handshaker.membership, handshaker.local)
+        handshaker
+            .lock_policy()
+            .identities
+            .check_unique(handshaker.membership.get(), handshaker.local)
     }
 
     /// Returns each sibling of which a second process has recently tried to connect, and from where.

@@ -264,7 +264,8 @@ mod tests {
     const HEADER: &str = "id,payee,amount,reference\n";
 
     pub(super) fn create_validator(template: NewPayment) -> Validator {
-        let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
+        let members = ["payer", "Acme", "beta"]
+            .map(|name| Member { name: name.to_owned(), ..Member::default() });
         Validator::new("payer", Currency::DEFAULT, members.into(), template)
     }
 

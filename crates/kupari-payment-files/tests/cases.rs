@@ -27,7 +27,8 @@ struct Case {
 }
 
 fn read_payments(text: &str, profile: &Profile, template: NewPayment) -> Result<Vec<NewPayment>> {
-    let members = (0..4).map(|index| Member { name: format!("member-{index}") });
+    let members =
+        (0..4).map(|index| Member { name: format!("member-{index}"), ..Member::default() });
     let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
     csv_file::read_rows(
         &decode_file(text.as_bytes(), None)?,

@@ -319,7 +319,7 @@ impl Clients {
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::Reconcile { payee })
-                if payee > step.membership.config.ledger_payee() =>
+                if payee.index() >= step.membership.registry.payee_count() =>
             {
                 step.respond(origin, Err(RequestError::NotFound));
                 return Ok(());

@@ -82,11 +82,16 @@ impl Handover {
 fn is_ready_due(step: &Step, voter: &Voter<'_>) -> bool {
     let (governance, member) = (&voter.view.governance, step.member);
     let ready_height = governance.ready_heights.get(&member);
-    governance.find_next_committee(&step.membership).is_some_and(|next| {
-        (next.contains(member) || step.membership.get_current_committee().contains(member))
-            && ready_height.is_none_or(|height| height + READY_BLOCK_COUNT / 2 <= voter.view.height)
-            && voter.is_ready()
-    })
+    // A loss of its disks is noticed only once the member has a chain.
+    let is_arriving = governance.arrivals.contains(member)
+        && !governance.roster.is_joint()
+        && voter.cut.get_index(member) > 0;
+    let is_awaited = is_arriving
+        || step.membership.get_current_committee().contains(member)
+            && governance.find_next_committee(&step.membership).is_some();
+    is_awaited
+        && ready_height.is_none_or(|height| height + READY_BLOCK_COUNT / 2 <= voter.view.height)
+        && voter.is_ready()
 }
 
 /// Returns the demand for the overdue marks that neither a seal nor a pending demand covers.

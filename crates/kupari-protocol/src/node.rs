@@ -16,7 +16,7 @@ use std::sync::Arc;
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
-use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
+use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Roster, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -64,6 +64,8 @@ pub struct NodeStatus {
     pub leader: Option<ReplicaId>,
     /// The members that this leader ignores at present, because they sent invalid data.
     pub banned_members: MemberSet,
+    /// The accounts that are closing or closed in the latest ledger block that this node knows.
+    pub closed_accounts: MemberSet,
     /// The state of replication.
     pub replication: kupari_replication::Status,
     /// The index of the last log entry that this node has applied.
@@ -161,7 +163,14 @@ impl<H: HistoryStore> Node<H> {
             replica: Replica::new(config, stored, now),
             is_standby: false,
             witness: Witness::new(rng.random(), siblings.collect()),
-            witness_caller: WitnessCaller::new(membership.clone(), options.member, signer.clone()),
+            witness_caller: WitnessCaller::new(
+                // The epoch comes from a view, but the member's own key may not be in the genesis file.
+                membership.with_roster(
+                    &Roster::default().with_admitted(membership.roster().admitted()).into(),
+                ),
+                options.member,
+                signer.clone(),
+            ),
             uplink: UplinkMonitor::default(),
             round_trips_ms: Vec::new(),
             forwarder: Forwarder::new(rng.random()),
@@ -247,6 +256,9 @@ impl<H: HistoryStore> Node<H> {
             } if is_peer(from) => {
                 self.handle_failover_message(from, *message)?;
             }
+            Input::PeerMessage {
+                message: PeerMessage::Node(NodeMessage::Roster(roster)), ..
+            } => self.handle_roster(&roster),
             Input::PeerMessage { from, message } => {
                 self.uplink.has_traffic = true;
                 if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(from)) {
@@ -272,8 +284,10 @@ impl<H: HistoryStore> Node<H> {
             }
             Input::WitnessTableStored => self.witness.handle_table_stored(),
             Input::RoundTrips(mut round_trips_ms) => {
-                round_trips_ms.retain(|&(member, _)| is_peer(member));
                 if let Some(leader) = &mut self.leader {
+                    round_trips_ms.retain(|&(member, _)| {
+                        is_peer(member) && member.index() < leader.account_count()
+                    });
                     leader.handle_round_trips(&round_trips_ms);
                 }
                 self.round_trips_ms = round_trips_ms;
@@ -346,7 +360,7 @@ impl<H: HistoryStore> Node<H> {
         self.update_leadership()?;
         self.watch_ledger()?;
         self.take_snapshot_if_due();
-        self.feed_stalls.sample_state(&self.membership, &self.committed, self.now.monotonic_ms);
+        self.feed_stalls.sample_state(&self.committed, self.now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
@@ -369,10 +383,12 @@ impl<H: HistoryStore> Node<H> {
             self.witness_caller.get_deadline_ms(),
             self.uplink.get_deadline_ms(),
             self.height_poller.get_deadline_ms(),
-            self.ledger_update.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
-            (self.leader.as_ref()).map_or(u64::MAX, |leader| {
-                leader.get_deadline_ms(&self.replica, self.applied_index)
-            }),
+            if self.can_watch() { self.watcher.get_deadline_ms() } else { u64::MAX },
+            (self
+                .leader
+                .as_ref()
+                .filter(|it| it.account_count() == self.committed.account_count()))
+            .map_or(u64::MAX, |leader| leader.get_deadline_ms(&self.replica, self.applied_index)),
             self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
             self.transfer.get_deadline_ms(),
         ];
@@ -397,6 +413,7 @@ impl<H: HistoryStore> Node<H> {
         NodeStatus {
             is_leading: self.leader.is_some(),
             leader: self.replica.get_leader(),
+            closed_accounts: self.get_latest_ledger_view().iter_closed_accounts().collect(),
             banned_members: self.leader.iter().flat_map(Leader::iter_banned_members).collect(),
             replication: self.get_replication_status(),
             applied_index: self.applied_index,
@@ -429,7 +446,9 @@ impl<H: HistoryStore> Node<H> {
     fn borrow_leader(&mut self) -> Option<(&mut Leader, &mut Replica, Committed<'_>)> {
         let (state, history) = (&self.committed, &mut self.history);
         let committed = Committed { state, applied_index: self.applied_index, history };
-        Some((self.leader.as_mut()?, &mut self.replica, committed))
+        let leader =
+            self.leader.as_mut().filter(|it| it.account_count() == state.account_count())?;
+        Some((leader, &mut self.replica, committed))
     }
 
     /// Returns whether the leader's gate released anything.
@@ -498,7 +517,7 @@ impl<H: HistoryStore> Node<H> {
             return leader.handle_request(&mut committed, origin, request);
         }
         let effect = match (origin, self.replica.get_leader()) {
-            (Origin::Local(id), Some(leader)) => {
+            (Origin::Local(id), Some(leader)) if self.leader.is_none() => {
                 self.forwarder.forward(self.now.monotonic_ms, leader, id, request)
             }
             _ => {
@@ -528,7 +547,8 @@ impl<H: HistoryStore> Node<H> {
             self.effects.extend(leader.resign());
             self.effects.push_back(Effect::SetLeading(false));
         }
-        let outdated = self.leader.take_if(|leader| leader.is_outdated(self.committed.ledger()));
+        let is_outdated = self.is_leader_outdated();
+        let outdated = self.leader.take_if(|_| is_outdated);
         let was_leading = outdated.is_some();
         self.effects.extend(outdated.into_iter().flat_map(Leader::resign));
         if let Some(term) = term.filter(|_| self.leader.is_none()) {
@@ -542,7 +562,10 @@ impl<H: HistoryStore> Node<H> {
     fn begin_leading(&mut self, term: Term) -> Result {
         self.apply_committed()?;
         let mut inherited_history = Vec::new();
-        let state = self.replay_unapplied_entries(HistorySink::Collect(&mut inherited_history))?;
+        let mut state =
+            self.replay_unapplied_entries(HistorySink::Collect(&mut inherited_history))?;
+        self.log_new_accounts(&mut state);
+        let has_new_accounts = state.account_count() > self.committed.account_count();
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
         let options = StepOptions {
@@ -556,6 +579,9 @@ impl<H: HistoryStore> Node<H> {
         };
         let leader = Leader::new(options, self.signer.clone(), term, last_index);
         let leader = self.leader.insert(leader);
+        if has_new_accounts {
+            leader.postpone_bans();
+        }
         leader.set_session_tag(SessionTag::new(&self.options));
         leader.set_feed_stalls(self.feed_stalls.clone());
         leader.set_height_bound(self.height_poller.bound);

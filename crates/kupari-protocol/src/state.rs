@@ -9,7 +9,7 @@ use std::io;
 
 use kupari_replication::{Payload, StoredLog};
 use kupari_types::encoding::decode;
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, Digest, MemberRecord, Membership};
 
 pub(crate) use crate::chain::state::coverage::Coverage;
 pub(crate) use crate::chain::state::recovery::Recovery;
@@ -41,7 +41,34 @@ pub struct MemberState {
 }
 
 impl MemberState {
+    /// Returns the state before any record. It has the accounts up to the member's own, whichever later
+    /// ones `membership` has, so that it is the same on each of the member's nodes.
     pub(crate) fn new(membership: &Membership, member: AccountId) -> Self {
+        let admitted_count =
+            member.index().saturating_sub(membership.config.ledger_payee().index());
+        let mut state = Self::from_genesis(&membership.to_genesis(), member);
+        state.add_accounts(
+            &membership.roster().admitted()[..admitted_count],
+            membership.config.network_id(),
+        );
+        state
+    }
+
+    /// Returns the number of accounts in the state.
+    pub(crate) fn account_count(&self) -> usize {
+        self.chain.locks.len()
+    }
+
+    /// Adds the accounts of those `admitted` members that the state lacks. `admitted` is a roster's whole list.
+    pub fn add_accounts(&mut self, admitted: &[MemberRecord], network_id: &Digest) {
+        if admitted.len() > self.chain.ledger.governance.roster.admitted().len() {
+            self.chain.add_accounts(admitted, network_id);
+            let settled_view = &mut self.feed.statements.settled_view;
+            *settled_view = settled_view.with_admitted(admitted).into();
+        }
+    }
+
+    fn from_genesis(membership: &Membership, member: AccountId) -> Self {
         Self {
             member,
             time_ms: 0,

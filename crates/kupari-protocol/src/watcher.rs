@@ -202,7 +202,7 @@ impl Watcher {
         let overdue_seals = (self.missing_lock_heights.iter())
             .filter(|&(_, &height)| get_age(height) >= max_block_count.min(window / 2))
             .filter_map(|(&payer, _)| {
-                Some((view.get_account(payer).seal.as_ref()?.start_height, payer))
+                Some((view.accounts.get(payer.index())?.seal.as_ref()?.start_height, payer))
             });
         let is_overdue = |&height: &u64| get_age(height) >= max_block_count;
         if let Some((start_height, payer)) = overdue_seals.min() {

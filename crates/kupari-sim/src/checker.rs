@@ -147,6 +147,10 @@ impl Checker {
     fn follow_roster(&mut self, view: &LedgerView) {
         let earlier_epoch = self.membership.epoch();
         self.membership = self.membership.with_roster(&view.governance.roster);
+        let account_count = self.membership.registry.account_count();
+        self.rollback_counts.resize(account_count, 0);
+        self.signed_headers.resize(account_count, Vec::new());
+        self.chains.set_membership(&self.membership);
         for epoch in earlier_epoch + 1..=self.membership.epoch() {
             let proposals = self.proposals.values().filter(|proposal| proposal.epoch == 0);
             for proposal in Vec::from_iter(proposals.cloned()) {
@@ -250,7 +254,8 @@ impl Checker {
         require!(!view.is_halted, ConflictingCertificates, "the ledger has halted");
         let settled_flows = self.chains.compute_settled_flows(view);
         let (mut deposit_sum, mut held_sum) = (0, view.forfeited);
-        for (member, account) in self.membership.registry.accounts().zip(&view.accounts) {
+        for (member, _) in self.membership.registry.iter_firms() {
+            let account = view.get_account(member);
             require!(
                 !(account.is_slashed && self.is_honest(member)),
                 ConflictingSignatures,

@@ -130,6 +130,14 @@ impl Signer for RecordingSigner {
 }
 
 impl Verifier for SimulatedVerifier {
+    fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
+        Box::new(Self { member_count: self.member_count + records.len() })
+    }
+
+    fn verify_keys(&self, _: &MemberRecord) -> Result<(), kupari_types::GenesisError> {
+        Ok(())
+    }
+
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         count_operations(|counts| counts.signature_count += items.len() as u64);
         items.iter().all(|(signer, message, signature)| {

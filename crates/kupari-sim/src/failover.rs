@@ -119,8 +119,11 @@ impl Simulation {
                 && (!self.checker.is_intact(witness)
                     || self.groups[witness.index()].hosts.iter().any(has_record))
         });
+        // The reports of a handover carry the claims that an earlier committee has witnessed.
+        let carried = self.ledger.view().get_account(member).writer_record;
+        let is_carried = self.membership.get_committee_version() > 0 && carried.ballot >= ballot;
         self.hosts[host].proposed_record.ballot >= ballot
-            && witnesses.count() + 1 >= self.membership.committee.quorum_size()
+            && (is_carried || witnesses.count() + 1 >= self.membership.committee.quorum_size())
     }
 
     /// Returns whether the sibling of `host` has been a voter since the latest claim of `host`.

@@ -130,7 +130,8 @@ impl Simulation {
             "fault: wrong ledger clock"
         } else {
             // A member's first node usually leads.
-            let host = self.groups[self.config.seed as usize % self.groups.len()].hosts[0];
+            let hosts = Vec::from_iter(self.groups.iter().filter_map(|group| group.hosts.first()));
+            let host = *hosts[self.config.seed as usize % hosts.len()];
             self.hosts[host].clock_offset_ms = offset_ms;
             "fault: wrong node clock"
         }

@@ -144,8 +144,12 @@ impl Simulation {
             seed: self.rng.random(),
             tuning: self.config.tuning.clone(),
         };
-        let (signer, membership) =
-            (RecordingSigner::new(host.member), self.membership.with_roster(&Arc::default()));
+        // A founder starts from the genesis file alone.
+        let membership = match host.member < self.membership.config.ledger_payee() {
+            true => Arc::new(self.membership.to_genesis()),
+            false => self.membership.clone(),
+        };
+        let signer = RecordingSigner::new(host.member);
         let DiskImage { log, history, witness_table } = host.disk.durable.clone();
         let now = host.read_clocks(now_ms, now_ms);
         let mut node =

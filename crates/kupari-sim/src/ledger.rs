@@ -94,6 +94,7 @@ impl Simulation {
             }
         }
         self.checker.check_ledger(&executed.view, self.ledger.server.contract().accepted_cut())?;
+        self.add_admitted_members()?;
         let host = self.rng.random_range(0..self.hosts.len());
         self.check_lone_settlement(host)?;
         (0..self.hosts.len()).for_each(|host| self.send_ledger_update(host, &[]));

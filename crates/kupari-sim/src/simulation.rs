@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use crate::byzantine::{Adversary, Behavior};
 use crate::checker::Checker;
 use crate::client::Client;
+use crate::config::MemberConfig;
 use crate::crypto::{SimulatedVerifier, create_member_record, get_ledger_keys};
 use crate::faults::Repair;
 use crate::host::{Host, HostId, ProcessId};
@@ -137,6 +138,30 @@ impl Simulation {
         Ok(simulation)
     }
 
+    /// Starts two nodes and a client for each member that the ledger has just admitted. The run has no twins.
+    pub fn add_admitted_members(&mut self) -> Outcome {
+        for account in self.membership.registry.accounts().skip(self.config.members.len()) {
+            let record = self.membership.registry.find_record(account);
+            let (node_count, deposit) = record.map_or((0, 0), |record| (2, record.deposit_minor));
+            self.config.members.push(MemberConfig { node_count, deposit, behaviors: Vec::new() });
+            if node_count > 0 {
+                let host_count = self.hosts.len() + usize::from(node_count);
+                self.network
+                    .partitions
+                    .values_mut()
+                    .for_each(|it| it.is_inside.resize(host_count, false));
+                self.add_group(account)?;
+            } else {
+                self.groups.push(Group {
+                    member: account,
+                    hosts: Vec::new(),
+                    client: Client::new(account),
+                });
+            }
+        }
+        Ok(())
+    }
+
     fn add_group(&mut self, member: AccountId) -> Outcome {
         let (group, first_host) = (self.groups.len(), self.hosts.len());
         let node_count = self.config.members[member.index()].node_count;
@@ -192,10 +217,12 @@ impl Simulation {
     }
 
     pub fn choose_member(&mut self) -> AccountId {
-        AccountId(self.rng.random_range(0..self.membership.registry.account_count() as u32))
+        let firms = Vec::from_iter(self.membership.registry.iter_firms().map(|(member, _)| member));
+        firms[self.rng.random_range(0..firms.len() as u32) as usize]
     }
 
     pub fn iter_honest_members(&self) -> impl Iterator<Item = AccountId> + '_ {
-        self.membership.registry.accounts().filter(|&member| self.checker.is_honest(member))
+        let firms = self.membership.registry.iter_firms().map(|(member, _)| member);
+        firms.filter(|&member| self.checker.is_honest(member))
     }
 }

@@ -87,6 +87,12 @@ pub trait Verifier: Send + Sync {
     fn verify_aggregates(&self, items: &[(&MemberSet, Digest, Endorsement)]) -> bool {
         items.iter().all(|(signers, message, it)| self.verify_aggregate(signers, message, it))
     }
+    /// Returns a verifier that also knows the accounts with the next ids. `None` is one without keys.
+    fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier>;
+    /// Checks the keys of a `member` that is not in the genesis file.
+    fn verify_keys(&self, member: &MemberRecord) -> Result<(), GenesisError> {
+        verify_member_keys(member)
+    }
     /// Adds unverified endorsements. Returns `None` if there are none or one is malformed.
     fn aggregate_endorsements(&self, endorsements: &[Endorsement]) -> Option<Endorsement>;
 }

@@ -153,7 +153,7 @@ fn read_summary(head: Option<&Arc<Head>>, reader: &mut impl Read) -> io::Result<
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     chains: Vec<Chain>,
-    /// By payee, the ledger last: the sum of every payer's total for it.
+    /// By payee, with the ledger: the sum of every payer's total for it.
     inflows: Vec<u128>,
 }
 
@@ -163,8 +163,24 @@ impl Cut {
         let summary =
             ChainSummary { totals: Totals::new(membership).into(), peaks: Arc::default() };
         let chain = Chain { head: None, head_digest: *membership.config.network_id(), summary };
-        let member_count = membership.registry.account_count();
-        Self { chains: vec![chain; member_count], inflows: vec![0; member_count + 1] }
+        let founder_count = membership.config.ledger_payee().index();
+        let mut cut =
+            Self { chains: vec![chain; founder_count], inflows: vec![0; founder_count + 1] };
+        cut.add_accounts(membership.registry.account_count(), membership.config.network_id());
+        cut
+    }
+
+    /// Returns the number of accounts that the cut has.
+    pub fn account_count(&self) -> usize {
+        self.chains.len()
+    }
+
+    /// Adds empty chains up to `account_count`. They take no header in the format of earlier releases.
+    pub fn add_accounts(&mut self, account_count: usize, network_id: &Digest) {
+        let summary = ChainSummary { totals: Arc::default(), peaks: Arc::default() };
+        let chain = Chain { head: None, head_digest: *network_id, summary };
+        self.chains.resize(account_count.max(self.chains.len()), chain);
+        self.inflows.resize(account_count.max(self.inflows.len()), 0);
     }
 
     /// Returns the head of `payer`, unless its chain is empty.

@@ -47,6 +47,7 @@ pub enum Domain {
     GenesisConfirmation = 35,
     LedgerRoster = 36,
     OwnerRequest = 37,
+    Application = 38,
     Bundle = 40,
     RelayRanking = 41,
     BundleShard = 42,

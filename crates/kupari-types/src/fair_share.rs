@@ -24,6 +24,7 @@ pub struct ShareLimits {
 pub struct FairShare {
     /// By member.
     reserved: Vec<RateLimit>,
+    full_allowance: RateLimit,
     reserved_burst: u64,
     spare: RateLimit,
 }
@@ -35,9 +36,15 @@ impl FairShare {
         let reserved_burst = limits.reserved_burst.max(rate);
         Self {
             reserved: vec![RateLimit::new(rate, reserved_burst); member_count],
+            full_allowance: RateLimit::new(rate, reserved_burst),
             reserved_burst,
             spare: RateLimit::new(limits.spare_per_second, limits.spare_per_second),
         }
+    }
+
+    /// Gives each account up to `account_count` an allowance like that of the first ones.
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.reserved.resize(account_count.max(self.reserved.len()), self.full_allowance);
     }
 
     /// Returns the time from which `member` may start work that costs at least `units`.

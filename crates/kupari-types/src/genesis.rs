@@ -60,7 +60,9 @@ pub struct Parameters {
 }
 
 /// A member's public keys and opening funds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, borsh::BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct MemberRecord {
     /// The name by which the API refers to the member.
@@ -78,7 +80,7 @@ pub struct MemberRecord {
 }
 
 /// Why a genesis file is invalid.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
     #[error("format_version is {0}, but this program supports only 1 to {v}", v = Genesis::FORMAT_VERSION)]

@@ -1,6 +1,7 @@
 //! What members send to the ledger and read from it.
 
 pub mod api;
+mod application;
 mod credential;
 mod fraud_proof;
 mod governance;
@@ -19,10 +20,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::application::{
+    AddressRecord, Application, ApplicationError, ApplicationTerms, check_addresses,
+};
 pub use self::credential::Credential;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::governance::{
-    DEMAND_BLOCK_COUNT, Demand, Governance, MAX_DEMAND_COUNT, Owner, READY_BLOCK_COUNT, Tally,
+    DEMAND_BLOCK_COUNT, Demand, Governance, MAX_APPLICATION_COUNT, MAX_DEMAND_COUNT, Owner,
+    READY_BLOCK_COUNT, Tally,
 };
 pub use self::lineage::{BlockId, Lineage};
 pub use self::owner::{MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
@@ -40,7 +45,8 @@ pub use self::update::{
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, SignedRequest, WitnessRequest, WriterRecord};
 use crate::{
-    AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, MemberSet, SignedHeader,
+    AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, MemberRecord, MemberSet,
+    SignedHeader,
 };
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
@@ -160,6 +166,31 @@ pub struct WalletTransfer {
 }
 
 impl AccountView {
+    /// Returns the new account of `record`, or without one the registry's closed placeholder.
+    pub(crate) fn from_record(record: Option<&MemberRecord>, opening_wallet: u128) -> Self {
+        let deposit = record.map_or(0, |record| record.deposit_minor.into());
+        Self {
+            status: record.map_or(AccountStatus::Closed, |_| AccountStatus::Active),
+            is_slashed: false,
+            wallet: record.map_or(0, |_| opening_wallet),
+            deposited: deposit,
+            released: 0,
+            withdrawn: 0,
+            settled: deposit,
+            settled_outflow: 0,
+            bond: record.map_or(0, |record| record.bond_minor),
+            rewarded: 0,
+            accepted_index: 0,
+            accepted_outflow: 0,
+            settled_next_sequence: 1,
+            closing_height: None,
+            generation: 0,
+            seal: None,
+            reservation: None,
+            writer_record: WriterRecord::default(),
+        }
+    }
+
     /// Returns whether a seal would execute `header`, or has reserved the funds for it.
     pub fn has_candidate(&self, header: &Header) -> bool {
         self.reservation.is_some_and(|reservation| reservation.covers(header))
@@ -206,7 +237,7 @@ pub enum Transaction {
         /// The new value.
         node_set: v1::NodeSet,
     },
-    /// Adds to a wallet. Its sender is [`AccountId::ISSUER`], which sends nothing else.
+    /// Adds to a wallet. Its sender is [`AccountId::ISSUER`].
     Credit {
         /// Makes a repeat harmless.
         id: Digest,
@@ -273,6 +304,10 @@ pub enum Transaction {
         /// A higher record.
         record: WriterRecord,
     },
+    /// States that the issuer, which is its sender, holds the application's deposit and bond.
+    ConfirmApplication(Box<Application>),
+    /// Publishes the sender's peer addresses.
+    SetAddresses(AddressRecord),
 }
 
 impl Transaction {

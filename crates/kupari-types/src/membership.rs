@@ -13,8 +13,9 @@ pub use self::config::NetworkConfig;
 pub use self::latest::LatestMembership;
 pub use self::registry::AccountRegistry;
 pub use self::roster::{Epoch, Roster};
-use crate::crypto::{PublicKeys, Verifier};
-use crate::{AccountId, Genesis, GenesisError, MemberSet};
+use crate::crypto::{PublicKey, PublicKeys, Verifier};
+use crate::ledger::AccountView;
+use crate::{AccountId, Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, MemberSet};
 
 /// A network's configuration, accounts and committees, as of one [`Roster`].
 #[derive(Clone)]
@@ -27,6 +28,7 @@ pub struct Membership {
     /// it is the old committee, and a certificate needs [more](Self::has_quorum).
     pub committee: Committee,
     founders: Committee,
+    founder_registry: AccountRegistry,
     roster: Arc<Roster>,
 }
 
@@ -66,7 +68,14 @@ impl Membership {
         let registry = AccountRegistry::new(&genesis, verifier);
         let founders = Committee::new(&registry.accounts().collect(), 0).expect("has a member");
         let (config, committee) = (NetworkConfig::new(genesis), founders.clone());
-        Ok(Self { config, registry, committee, founders, roster: Arc::default() })
+        Ok(Self {
+            config,
+            founder_registry: registry.clone(),
+            registry,
+            committee,
+            founders,
+            roster: Arc::default(),
+        })
     }
 
     /// Returns the membership as of `roster`, which the ledger has signed.
@@ -75,8 +84,45 @@ impl Membership {
             return self.clone();
         }
         let mut membership = Self { roster: roster.clone(), ..Self::clone(self) };
+        if roster.admitted() != self.roster.admitted() {
+            membership.registry = self.founder_registry.with_admitted(roster.admitted());
+        }
         membership.committee = membership.get_current_committee().clone();
         Arc::new(membership)
+    }
+
+    /// Returns the membership of the genesis file.
+    pub fn to_genesis(&self) -> Self {
+        let (registry, committee) = (self.founder_registry.clone(), self.founders.clone());
+        Self { registry, committee, roster: Arc::default(), ..self.clone() }
+    }
+
+    /// Checks that the name, the keys and the bond of `member` would be valid beside those of all accounts.
+    pub fn validate_new_member(&self, member: &MemberRecord) -> Result<(), GenesisError> {
+        let mut genesis = self.config.genesis().clone();
+        genesis.members.extend(self.roster.admitted().iter().chain([member]).cloned());
+        genesis.validate()?;
+        // The payee of withdrawals takes an id too.
+        if genesis.members.len() == MAX_MEMBER_COUNT {
+            return Err(GenesisError::MemberCount(MAX_MEMBER_COUNT + 1));
+        }
+        if [genesis.ledger_key, genesis.get_issuer_key()].contains(&member.signing_key) {
+            return Err(GenesisError::Duplicate { member: member.name.clone() });
+        }
+        self.registry.verifier().verify_keys(member)
+    }
+
+    /// Returns whether only the holder of a secret can sign for `key`, and no node holds that.
+    pub fn is_valid_owner_key(&self, key: PublicKey) -> bool {
+        key.is_valid() && self.registry.iter_firms().all(|(_, record)| record.signing_key != key)
+    }
+
+    /// Returns the state in which the ledger opens `account`.
+    pub fn create_opening_account(&self, account: AccountId) -> AccountView {
+        AccountView::from_record(
+            self.registry.find_record(account),
+            self.config.genesis().get_opening_wallet(),
+        )
     }
 
     /// Returns the changes since genesis.

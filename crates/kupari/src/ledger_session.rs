@@ -106,6 +106,23 @@ impl<'a> LedgerSession<'a> {
         self.call_ledger(async || self.client.get_current_view(rand::random()).await).await
     }
 
+    /// Returns the membership of the latest view, and `state` with all of its accounts.
+    pub async fn extend_state(
+        &self,
+        setup: &Setup,
+        state: &MemberState,
+    ) -> Result<(Arc<Membership>, MemberState)> {
+        let (membership, mut state) =
+            (self.get_membership(&setup.membership).await?, state.clone());
+        state.add_accounts(membership.roster().admitted(), membership.config.network_id());
+        Ok((membership, state))
+    }
+
+    /// Returns `known` with the roster of the latest view.
+    pub async fn get_membership(&self, known: &Arc<Membership>) -> Result<Arc<Membership>> {
+        Ok(known.with_roster(&self.get_view().await?.governance.roster))
+    }
+
     /// Returns the latest view with every head of its accepted cut.
     pub async fn get_view_and_heads(&self) -> Result<(Arc<LedgerView>, LedgerHeads)> {
         let get_update =

@@ -115,10 +115,19 @@ pub struct MemberList {
 }
 
 /// A member of the network.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Member {
     /// The registered name, which is case-sensitive.
     pub name: String,
+    /// Whether its account is closing or closed. A payment to it still settles, into its wallet.
+    #[serde(default)]
+    pub closed: bool,
+    /// Whether it endorses payments.
+    #[serde(default)]
+    pub in_committee: bool,
+    /// Whether this member has a link to it. Null outside the committee, and while this member has no leader.
+    #[serde(default)]
+    pub connected: Option<bool>,
 }
 
 /// The response to a request that starts background work.

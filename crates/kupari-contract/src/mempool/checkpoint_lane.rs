@@ -85,6 +85,13 @@ impl CheckpointLane {
         }
     }
 
+    pub(super) fn add_accounts(&mut self, membership: &Membership) {
+        let limits = Limits::from_membership(membership);
+        self.senders.resize(membership.registry.account_count(), SenderQueue::default());
+        (self.max_queued_count, self.locks_per_turn) =
+            (limits.max_queued_checkpoints, limits.locks_per_turn);
+    }
+
     /// Queues `checkpoint`. In a full lane it displaces the checkpoint that would be served last,
     /// whose id is returned, so filling the lane delays nobody whose turn is earlier.
     pub(super) fn push(

@@ -18,6 +18,10 @@ impl SealLane {
         Self { queues: vec![Vec::new(); membership.registry.account_count()] }
     }
 
+    pub(super) fn add_accounts(&mut self, account_count: usize) {
+        self.queues.resize(account_count, Vec::new());
+    }
+
     /// Returns whether `transaction` fits the share of `sender`.
     pub(super) fn has_room(
         &self,

@@ -178,7 +178,9 @@ impl Fixture {
         let mut returned_sum = 0;
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
-        for (member, account) in self.network.membership.registry.accounts().zip(&view.accounts) {
+        let firms = Vec::from_iter(self.network.membership.registry.iter_firms().map(|it| it.0));
+        for &member in &firms {
+            let account = view.get_account(member);
             funds_in += account.deposited + u128::from(TestNetwork::BOND);
             let returned_bond =
                 u128::from(view.get_returned_bond(&self.network.membership, member));
@@ -198,7 +200,7 @@ impl Fixture {
         assert_eq!(funds_in, funds_out);
         let transfers = self.ledger.contract().transfers().iter();
         let credits = transfers.filter(|transfer| transfer.kind == TransferKind::Credit);
-        let opening_sum = u128::from(DEPOSIT) * view.accounts.len() as u128;
+        let opening_sum = u128::from(DEPOSIT) * firms.len() as u128;
         assert_eq!(
             view.accounts.iter().map(|account| account.wallet + account.settled).sum::<u128>(),
             opening_sum

@@ -1,6 +1,7 @@
 //! The ledger's rules, through the interface that the ledger process uses.
 
 mod accounts;
+mod admissions;
 mod checkpoints;
 mod closing;
 mod fixture;

@@ -97,11 +97,11 @@ impl Reader<'_> {
     }
 
     fn find_payer(&self, name: &str) -> Option<u16> {
-        let payer = self.session.devnet.membership().registry.find_account(name);
+        let payer = self.session.devnet.find_member(name);
         if payer.is_none() {
             self.session.record_unexpected(self.member, format!("an event has the payer {name:?}"));
         }
-        payer.map(|payer| payer.0 as u16)
+        payer
     }
 
     fn find_origin(&self, payer: u16, payment: &ReceivedPayment) -> Origin {

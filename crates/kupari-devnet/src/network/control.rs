@@ -51,6 +51,7 @@ impl Devnet {
             wait_for_exit(&processes, TERMINATION_TIMEOUT);
             self.kill_processes(&processes)?;
             ports::release_ports(&self.get_mirror_process().directory)?;
+            self.iter_added_ports().try_for_each(|(owner, _)| ports::release_ports(&owner))?;
             ports::release_ports(self.directory())
         })
     }
@@ -129,6 +130,8 @@ impl Devnet {
     pub(super) fn start_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
         if self.options().layout.is_none() {
             ports::claim_ports(self.directory(), &self.0.manifest.ports)?;
+            self.iter_added_ports()
+                .try_for_each(|(owner, ports)| ports::claim_ports(&owner, ports))?;
         }
         let mut children = self.0.children.lock().unwrap_or_else(PoisonError::into_inner);
         for process in processes.iter().filter(|process| process.get_pid().is_none()) {

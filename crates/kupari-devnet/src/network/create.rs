@@ -30,8 +30,8 @@ use crate::NodeId;
 const GENESIS_FILE: &str = "genesis.json";
 /// A larger devnet has more nodes than cores, so further API threads would only add wakeups.
 const MAX_MULTITHREADED_MEMBER_COUNT: usize = 16;
-const ADDRESS_BOOK_FILE: &str = "addresses.json";
-const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
+pub(super) const ADDRESS_BOOK_FILE: &str = "addresses.json";
+pub(super) const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
 /// What a devnet without a layout creates beside the directories of the members.
 pub(super) const ENTRIES: [&str; 5] =
     [GENESIS_FILE, ADDRESS_BOOK_FILE, MANIFEST_FILE, "ledger", "ledger-mirror"];
@@ -87,6 +87,28 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
         write_public_files(Some(host), &manifest.restrict_to_host(host))?;
     }
     write_public_files(None, &manifest)
+}
+
+/// Writes the key and the configuration files of member `index`, which is not in the genesis file.
+pub(super) fn create_added_member(
+    root: &Path,
+    options: &DevnetOptions,
+    index: u16,
+    ledger_url: &str,
+) -> anyhow::Result<(Member, Registration)> {
+    let directory = root.join(format!("member-{index}"));
+    // An earlier attempt may have failed before the admission.
+    if directory.exists() {
+        fs::remove_dir_all(&directory)?;
+    }
+    create_private_directory(&directory)?;
+    let ports = ports::allocate_ports(
+        &directory,
+        2 * usize::from(options.get_replica_count(index.into())),
+    )?;
+    let (member, registration) =
+        Creator { root, options }.create_member(index, ports.clone(), ledger_url)?;
+    Ok((Member { added_ports: Some(ports), ..member }, registration))
 }
 
 /// Returns all ports, and those of each member. The ledger has the first. Then each node has an
@@ -243,6 +265,7 @@ impl Creator<'_> {
                 ledger_url: ledger_url.to_owned(),
                 lost_replicas: Vec::new(),
                 deny_file: Some(DENY_FILE.into()),
+                allow_private_addresses: None,
                 worker_threads: (self.options.member_count > MAX_MULTITHREADED_MEMBER_COUNT)
                     .then_some(NonZeroUsize::MIN),
                 archive: None,
@@ -275,7 +298,7 @@ impl Creator<'_> {
         let registration =
             Registration::sign(&keys, Genesis::DEVNET_NAME.to_owned(), record, addresses);
         let key_file = self.options.refer_to_root(self.root, "").join(key_file);
-        Ok((Member { index, name, token, key_file, nodes }, registration))
+        Ok((Member { index, name, token, key_file, nodes, added_ports: None }, registration))
     }
 
     /// Spares the nodes that share a machine with many others from verifying the genesis keys

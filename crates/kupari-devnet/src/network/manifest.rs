@@ -42,6 +42,9 @@ pub(super) struct Member {
     pub token: String,
     pub key_file: PathBuf,
     pub nodes: Vec<Server>,
+    /// The ports of a member that was added after the devnet's were leased.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_ports: Option<Range<u16>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

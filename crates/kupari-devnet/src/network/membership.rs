@@ -1,26 +1,77 @@
 //! Changes of a running devnet's membership, through the same transactions as on a real network.
 
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use kupari_client::Sender;
-use kupari_types::ledger::{LedgerView, Motion, OwnerAction, OwnerRequest, Transaction};
+use kupari_files::{Address, add_addresses, read_key_file, write_roster_file};
+use kupari_types::ledger::{
+    ApplicationTerms, LedgerView, Motion, OwnerAction, OwnerRequest, Transaction,
+};
 use kupari_types::{AccountId, Membership};
 
 use super::Devnet;
+use super::create::{ADDRESS_BOOK_FILE, LEDGER_KEY_FILE, create_added_member};
 use crate::Target;
 
 /// Covers a handover that waits for another one, and for a demanded seal.
 const CHANGE_TIMEOUT_BLOCKS: u32 = 120;
 
 impl Devnet {
+    /// Admits the next member and starts its nodes. Returns a handle that has it, once it pays and endorses.
+    pub async fn add_member(&self) -> anyhow::Result<Self> {
+        ensure!(self.options().layout.is_none(), "a devnet over several hosts cannot add a member");
+        let (root, index) = (self.directory(), self.member_count() as u16);
+        let (_, membership) = self.fetch_membership().await?;
+        let name = format!("member-{index}");
+        ensure!(membership.registry.find_account(&name).is_none(), "{name} is admitted already");
+        let (member, registration) =
+            create_added_member(root, self.options(), index, self.ledger_url())?;
+        let addresses = Vec::from_iter(registration.addresses.iter().map(Address::to_string));
+        let terms = ApplicationTerms {
+            member: registration.member,
+            owner_key: None,
+            addresses: addresses.clone(),
+        };
+        let motion = Motion::Admit(terms.compute_digest(&membership));
+        let application = terms.sign(&membership, &read_key_file(&member.key_file)?);
+        let issuer_keys = read_key_file(&root.join(LEDGER_KEY_FILE))?;
+        let (issuer, timeout) =
+            (Sender::Member(AccountId::ISSUER, &issuer_keys), self.get_change_timeout());
+        let confirmation = Transaction::ConfirmApplication(Box::new(application));
+        self.ledger().execute_transaction(issuer, &confirmation, timeout).await?;
+        self.pass_motion(membership.committee.members(), motion).await?;
+        self.wait_for_committee(|it| it.registry.find_account(&name).is_some()).await?;
+
+        write_roster_file(self.genesis_file(), &self.fetch_membership().await?.1)?;
+        add_addresses(&root.join(ADDRESS_BOOK_FILE), &name, &addresses)?;
+        self.update(|manifest| {
+            manifest.members.push(member);
+            Ok(())
+        })?;
+        let devnet = Self::open(root, self.0.launcher.clone())?;
+        let (nodes, account) = (devnet.list_member_nodes(index), devnet.get_account(index));
+        devnet.restart(&nodes).await?;
+        devnet.wait_for_committee(|it| it.committee.contains(account)).await?;
+        devnet.wait_until_ready(&nodes, timeout).await?;
+        Ok(devnet)
+    }
+
+    /// Iterates over the ports of the added members, each with the directory that has leased them.
+    pub(super) fn iter_added_ports(&self) -> impl Iterator<Item = (PathBuf, &Range<u16>)> {
+        let members = self.0.manifest.members.iter();
+        members.filter_map(|it| Some((self.directory().join(&it.name), it.added_ports.as_ref()?)))
+    }
+
     /// Has `member` leave, or has the other members vote it out. Returns once it is not in the committee.
     pub async fn remove_member(&self, member: u16, is_eviction: bool) -> anyhow::Result<()> {
         self.resolve_targets(&[Target::Member(member)])?;
         let (account, (view, membership)) =
-            (AccountId::from(member), self.fetch_membership().await?);
+            (self.get_account(member), self.fetch_membership().await?);
         let others = membership.committee.members().filter(|&other| other != account);
         ensure!(others.clone().next().is_some(), "the last member cannot leave the committee");
         if !membership.committee.contains(account) {
@@ -72,7 +123,9 @@ impl Devnet {
         account: AccountId,
         action: OwnerAction,
     ) -> anyhow::Result<()> {
-        let (membership, keys) = (self.membership(), self.read_keys(account.0 as u16)?);
+        let member =
+            account.0 as u16 - u16::from(account > self.membership().config.ledger_payee());
+        let (membership, keys) = (self.membership(), self.read_keys(member)?);
         let signed = OwnerRequest::new(membership, view, account, action).sign(membership, &keys);
         let (transaction, timeout) = (Transaction::Owner(signed), self.get_change_timeout());
         let result = self

@@ -12,7 +12,6 @@ use futures_util::stream::FuturesUnordered;
 use kupari_client::LedgerError;
 use kupari_client::api::Status;
 use kupari_client::{MemberClient, NodeClient, NodeError};
-use kupari_types::AccountId;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::ledger::api::Problem;
 use serde::Serialize;
@@ -98,7 +97,7 @@ impl Devnet {
         let timeout = self.get_startup_timeout();
         let (active_nodes, closing_nodes): (Vec<_>, Vec<_>) =
             (nodes.into_iter()).partition(|node| {
-                view.get_account(AccountId(node.member.into())).status == AccountStatus::Active
+                view.get_account(self.get_account(node.member)).status == AccountStatus::Active
             });
         self.wait_until_ready(&active_nodes, timeout).await?;
         for node in closing_nodes {
@@ -123,12 +122,12 @@ impl Devnet {
         let find_aggregator = async |member: u16| {
             let client = self.create_member_client(member, Duration::ZERO);
             let status = client.call(|node| node.get_status()).await.ok()?.member_status?;
-            Some(self.membership().registry.find_account(&status.aggregator)?.0)
+            self.find_member(&status.aggregator)
         };
         let members = (0..self.member_count() as u16).filter(|&member| !self.is_external(member));
         let mut user_counts = BTreeMap::<u16, usize>::new();
         for aggregator in join_all(members.map(find_aggregator)).await.into_iter().flatten() {
-            *user_counts.entry(aggregator as u16).or_default() += 1;
+            *user_counts.entry(aggregator).or_default() += 1;
         }
         ensure!(!user_counts.is_empty(), "no member reports its aggregator");
         let mut aggregators: Vec<u16> = user_counts.keys().copied().collect();

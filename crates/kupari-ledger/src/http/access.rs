@@ -9,7 +9,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use kupari_types::ledger::Credential;
-use kupari_types::{AccountId, Digest, Domain, Membership};
+use kupari_types::{AccountId, Digest, Domain, LatestMembership};
 use tokio::time::Instant;
 
 use super::capacity::Allocation;
@@ -31,7 +31,7 @@ pub(super) enum Channel {
 pub(super) struct Reader(pub Option<AccountId>);
 
 pub(crate) struct AccessControl {
-    pub(super) membership: Arc<Membership>,
+    pub(super) membership: LatestMembership,
     allows_plaintext: bool,
     /// Makes challenges unpredictable, so that no credential can be signed ahead of time.
     secret: [u8; 32],
@@ -39,7 +39,7 @@ pub(crate) struct AccessControl {
 }
 
 impl AccessControl {
-    pub(crate) fn new(membership: Arc<Membership>, allows_plaintext: bool) -> Self {
+    pub(crate) fn new(membership: LatestMembership, allows_plaintext: bool) -> Self {
         Self { membership, allows_plaintext, secret: rand::random(), start: Instant::now() }
     }
 
@@ -53,7 +53,7 @@ impl AccessControl {
         let credential = header.and_then(|header| Credential::parse(header.to_str().ok()?));
         let reader = credential.and_then(|credential| self.find_reader(&credential));
         let is_confidential = request.extensions().get() == Some(&Channel::Confidential);
-        if self.membership.config.genesis().is_devnet() {
+        if self.membership.get().config.genesis().is_devnet() {
             Ok(reader.unwrap_or(Reader(None)))
         } else if is_confidential || self.allows_plaintext {
             reader.ok_or_else(|| self.create_challenge())
@@ -64,18 +64,19 @@ impl AccessControl {
 
     /// Looks the key up at each request, so a credential ends when its key is replaced.
     fn find_reader(&self, credential: &Credential) -> Option<Reader> {
-        let (genesis, key) = (self.membership.config.genesis(), credential.key);
-        let has_key = |member: &AccountId| genesis.members[member.index()].signing_key == key;
-        let member = self.membership.registry.accounts().find(has_key);
+        let (genesis, key) = (self.membership.get().config.genesis(), credential.key);
+        let mut firms = self.membership.get().registry.iter_firms();
+        let member = firms.find(|(_, record)| record.signing_key == key).map(|(member, _)| member);
         let is_known =
             member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
         let is_recent =
             [0, 1].map(|age| self.compute_challenge(age)).contains(&credential.challenge);
-        (is_known && is_recent && credential.verify(&self.membership)).then_some(Reader(member))
+        (is_known && is_recent && credential.verify(self.membership.get()))
+            .then_some(Reader(member))
     }
 
     fn create_challenge(&self) -> ApiError {
-        let network_id = *self.membership.config.network_id();
+        let network_id = *self.membership.get().config.network_id();
         ApiError::Unauthorized { network_id, challenge: self.compute_challenge(0) }
     }
 
@@ -128,9 +129,10 @@ mod tests {
     #[test]
     fn read_needs_a_recent_credential_of_a_known_key_on_a_confidential_channel() {
         let network = TestNetwork::new(4, 100);
-        let mut access = AccessControl::new(network.membership.clone(), false);
+        let mut access =
+            AccessControl::new(LatestMembership::new(network.membership.clone()), false);
         let challenge = Credential::format_challenge(&access.compute_challenge(0));
-        let sign = |membership: &Membership, keys: &SecretKeys| {
+        let sign = |membership: &kupari_types::Membership, keys: &SecretKeys| {
             Credential::sign_challenge(membership, keys, &challenge).unwrap()
         };
         let credential = sign(&network.membership, &network.keys[2]);

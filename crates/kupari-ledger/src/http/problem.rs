@@ -86,7 +86,7 @@ impl IntoResponse for ApiError {
             }
             Self::Admission(
                 UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
-                | TooManyItems(_),
+                | TooManyItems(_) | InvalidAddresses,
             )
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),

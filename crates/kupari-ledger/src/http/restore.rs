@@ -10,7 +10,7 @@ use axum::{Extension, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{SignedCut, SignedTransaction, Transaction};
-use kupari_types::{AccountId, CutEntry, Membership};
+use kupari_types::{AccountId, CutEntry, MAX_MEMBER_COUNT, Membership};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -53,7 +53,7 @@ async fn add_follower(
     body: Body,
 ) -> Result<(), ApiError> {
     let upload = Upload::new(&server.upload_memory, reader);
-    let query = read_query(&server.access.membership, upload, body).await?;
+    let query = read_query(MAX_MEMBER_COUNT, upload, body).await?;
     let member = server.access.require_member(reader)?;
     let mut collector = server.collector.lock().await;
     Err(match collector.add_follower(member, query.after) {
@@ -69,7 +69,9 @@ async fn add_view(
     body: Body,
 ) -> Result<(), ApiError> {
     let upload = Upload::new(&server.upload_memory, reader);
-    let view = read_view(&server.access.membership, upload, body).await?;
+    let view = read_view(server.access.membership.get(), upload, body).await?;
+    let latest = &server.access.membership;
+    latest.update(&latest.get().with_roster(&view.governance.roster));
     server.collector.lock().await.add_view(view);
     Err(ApiError::Restoring)
 }
@@ -114,7 +116,7 @@ impl RestoreServer {
         + Send
         + 'static,
     ) -> Result<(), ApiError> {
-        let membership = self.access.membership.clone();
+        let membership = self.access.membership.get().clone();
         let max_bytes = MAX_VIEW_BYTES + Limits::from_membership(&membership).max_transaction_bytes;
         let upload = Upload::new(&self.upload_memory, reader);
         let bytes = upload.read_body(body, max_bytes).await?;

@@ -27,7 +27,9 @@ impl Ledger {
         let (membership, keys) = (&machines.network.membership, &machines.network.ledger_keys);
         let producer =
             machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
-        let access = AccessControl::new(membership.clone(), false).into();
+        let access =
+            AccessControl::new(kupari_types::LatestMembership::new(membership.clone()), false)
+                .into();
         let router = create_router(access, producer.get_shared());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, tls) = (listener.local_addr().unwrap(), create_tls_acceptor(keys).unwrap());

@@ -30,9 +30,12 @@ pub(super) async fn get_update(
     body: Body,
 ) -> Result<Response, ApiError> {
     let shared = &server.shared;
-    let query =
-        read_query(shared.membership.get(), Upload::new(&server.upload_memory, reader), body)
-            .await?;
+    let query = read_query(
+        shared.membership.get().registry.account_count(),
+        Upload::new(&server.upload_memory, reader),
+        body,
+    )
+    .await?;
     let member = server.access.require_member(reader)?;
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
     if shared.membership.get().committee.contains(member) {
@@ -83,12 +86,11 @@ pub(super) async fn confirm_view(
 }
 
 pub(super) async fn read_query(
-    membership: &Membership,
+    member_count: usize,
     upload: Upload,
     body: Body,
 ) -> Result<UpdateQuery, ApiError> {
     let query = decode::<UpdateQuery>(&upload.read_body(body, MAX_QUERY_BYTES).await?);
-    let member_count = membership.registry.account_count();
     query.ok().filter(|query| query.head_indexes.len() <= member_count).ok_or_else(|| {
         let cause =
             format!("body is not an encoded query with at most {member_count} head_indexes");

@@ -68,6 +68,7 @@ impl Collector {
     /// Takes a verified `view`.
     pub(crate) fn add_view(&mut self, view: LedgerView) {
         self.heads.update_roster(&view);
+        self.member_count = self.member_count.max(view.accounts.len());
         if self.chains.iter().any(|chain| chain.view.contains_block(view.get_block_id())) {
             return;
         }

@@ -68,9 +68,12 @@ pub(super) fn commit_base_block(
     let (run_id, height) = (rand::random_range(1..u64::MAX), contract.create_view().height + 1);
     contract.lineage_mut().start_run(BlockId { run_id, height });
     let executed = contract.execute_block(time_ms, transactions);
-    for (name, contents) in
-        encode_settlement_files(membership, &Catalog::new(), &executed, contract.accepted_cut())
-    {
+    for (name, contents) in encode_settlement_files(
+        contract.membership(),
+        &Catalog::new(),
+        &executed,
+        contract.accepted_cut(),
+    ) {
         storage.disk().replace_file(name, &contents)?;
     }
     install_base(storage, contract)?;

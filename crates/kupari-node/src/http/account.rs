@@ -17,10 +17,14 @@ use kupari_protocol::api::{
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Query, read_body};
+use super::health::get_shared_status;
 use super::json::parse_object;
 use super::views::format_cursor;
 use super::{Api, ApiState};
 use crate::clock::to_timestamp;
+
+/// How long the list of members waits for the leader's links.
+const MEMBER_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Get the member's funds
 #[utoipa::path(
@@ -141,15 +145,28 @@ fn convert_balance(api: &Api, balance: core::Balance) -> Json<Balance> {
 /// List the members of the network
 #[utoipa::path(
     get, path = "/v1/members", tag = "account",
-    responses((status = 200, description = "Every member, in genesis order.", body = MemberList)),
+    responses((status = 200, description = "Every member, in the order of joining.", body = MemberList)),
 )]
 pub(super) async fn list_members(
     api: ApiState,
     _: Caller,
     _: Query<NoParameters>,
 ) -> Json<MemberList> {
-    let records = api.node.membership().config.genesis().members.iter();
-    Json(MemberList { data: records.map(|record| Member { name: record.name.clone() }).collect() })
+    let status = tokio::time::timeout(MEMBER_STATUS_TIMEOUT, get_shared_status(&api)).await;
+    let absent_names =
+        status.ok().and_then(|status| status.member_status).map(|it| it.absent_members);
+    let (membership, local) = (api.node.membership(), api.node.get_local_status());
+    let members = membership.registry.iter_firms().map(|(account, record)| {
+        let in_committee = membership.committee.contains(account);
+        Member {
+            name: record.name.clone(),
+            closed: local.node.as_ref().is_some_and(|node| node.closed_accounts.contains(account)),
+            in_committee,
+            connected: (absent_names.as_ref().filter(|_| in_committee))
+                .map(|names| !names.contains(&record.name)),
+        }
+    });
+    Json(MemberList { data: members.collect() })
 }
 
 /// Submit a checkpoint now

@@ -175,8 +175,7 @@ impl Follower {
         if is_current {
             return Ok(());
         }
-        let answer =
-            self.fetch_answer(0, vec![0; self.membership.registry.account_count()]).await?;
+        let answer = self.fetch_answer(0, vec![0; view.accounts.len()]).await?;
         let cut = answer.and_then(|UpdateAnswer { view, heads }| {
             Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
         });

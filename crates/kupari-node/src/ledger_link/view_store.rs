@@ -30,10 +30,11 @@ pub struct ViewStore {
 impl ViewStore {
     /// Returns the store of the node of `setup`.
     pub fn new(setup: &Setup) -> Self {
-        Self {
-            membership: setup.membership.clone(),
-            directory: setup.config.data_directory.clone(),
-        }
+        Self::from_directory(setup.membership.clone(), &setup.config.data_directory)
+    }
+
+    pub(crate) fn from_directory(membership: Arc<Membership>, directory: &Path) -> Self {
+        Self { membership, directory: directory.to_owned() }
     }
 
     /// Returns the latest intact view, without and with its signature.

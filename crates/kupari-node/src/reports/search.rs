@@ -306,8 +306,11 @@ impl Search {
                 continue;
             }
             if let PaymentStatus::Saved { sequence } = row.status
-                && header
-                    .is_some_and(|header| sequence < settled_next_sequences[header.payer.index()])
+                && header.is_some_and(|header| {
+                    settled_next_sequences
+                        .get(header.payer.index())
+                        .is_some_and(|&end| sequence < end)
+                })
             {
                 row.status = PaymentStatus::Settled { sequence, statement: None };
             }

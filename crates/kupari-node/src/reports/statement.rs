@@ -88,7 +88,7 @@ pub(super) struct EntryCounts {
 /// Differences saturate, because an earlier release may have opened it with a discarded settlement.
 pub fn summarize_statement(membership: &Membership, statement: &Statement) -> StatementSummary {
     let (member, previous) = (statement.member, statement.opening.as_ref());
-    let record = &membership.config.genesis().members[member.index()];
+    let record = membership.registry.get_record(member);
     let (deposited, bond) = (record.deposit_minor.into(), record.bond_minor);
     let opening = previous
         .map_or(SettledAccount { deposited, bond, ..Default::default() }, |previous| {

@@ -37,7 +37,7 @@ impl Admission {
             hasher: RandomState::new(),
             all_handshakes: RateLimit::new(HANDSHAKES_PER_SECOND, 2 * burst),
             source_handshakes: vec![source_limit; SOURCE_BUCKET_COUNT],
-            links: vec![LINK_LIMIT; member_count],
+            links: vec![LINK_LIMIT; kupari_types::MAX_MEMBER_COUNT],
         }
     }
 

@@ -40,6 +40,12 @@ struct ReadRates {
 }
 
 impl PeerBudget {
+    pub fn add_accounts(&self, account_count: usize) {
+        let mut rates = self.read_rates.lock().unwrap_or_else(PoisonError::into_inner);
+        rates.frames.add_accounts(account_count);
+        rates.bytes.add_accounts(account_count);
+    }
+
     pub fn new(member_count: usize) -> Self {
         let [frames, bytes] =
             [FRAME_LIMITS, BYTE_LIMITS].map(|limits| FairShare::new(limits, member_count));

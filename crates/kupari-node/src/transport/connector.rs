@@ -45,7 +45,7 @@ impl Connector {
 
     async fn run_listener(self, listener: Arc<TcpListener>) {
         let max_handshake_count =
-            self.handshaker.membership.registry.account_count() + SPARE_HANDSHAKE_COUNT;
+            self.handshaker.membership.get().registry.account_count() + SPARE_HANDSHAKE_COUNT;
         let mut handshakes = VecDeque::<Task>::new();
         loop {
             let (stream, address) = match listener.accept().await {
@@ -80,7 +80,7 @@ impl Connector {
         mut start: Instant,
         mut backoff: Backoff,
     ) {
-        let member = self.handshaker.membership.registry.get_name(remote.member);
+        let member = self.handshaker.membership.get().registry.get_name(remote.member);
         let mut has_warned = false;
         loop {
             sleep_until(start).await;

@@ -41,7 +41,7 @@ const CARRIER_COUNT: usize = 3;
 pub(super) struct Forwarding {
     keys: SecretKeys,
     pairs: HashMap<AccountId, Pair>,
-    allowances: FairShare,
+    pub allowances: FairShare,
     /// The origin of the allowances' times.
     origin: Instant,
 }
@@ -84,12 +84,13 @@ impl Transport {
     pub fn send_or_forward_message(&mut self, to: AccountId, traffic: Traffic, bytes: Bytes) {
         let handshaker = self.connector.handshaker.clone();
         if self.needs_carrier(to)
+            && handshaker.membership.get().registry.find_record(to).is_some()
             && self.forwarding.admit_message(handshaker.local.member, bytes.len())
         {
             let ciphertext = self.get_pair(to).cipher.encrypt_message(bytes.to_vec());
             let envelope = encode_envelope(FORWARD_TAG, to, &ciphertext);
             let peers =
-                handshaker.membership.registry.accounts().filter(|&peer| self.has_link(peer));
+                handshaker.membership.get().registry.accounts().filter(|&peer| self.has_link(peer));
             for carrier in peers.sample(&mut rand::rng(), CARRIER_COUNT) {
                 self.send_message(Endpoint::Peer(carrier), TRAFFIC, envelope.clone());
             }
@@ -129,7 +130,7 @@ impl Transport {
     fn needs_carrier(&self, member: AccountId) -> bool {
         let handshaker = &self.connector.handshaker;
         !self.has_link(member)
-            && handshaker.membership.registry.contains(member)
+            && handshaker.membership.get().registry.find_record(member).is_some()
             && member != handshaker.local.member
     }
 
@@ -142,7 +143,12 @@ impl Transport {
     fn get_pair(&mut self, remote: AccountId) -> &mut Pair {
         let (handshaker, keys) = (&self.connector.handshaker, &self.forwarding.keys);
         self.forwarding.pairs.entry(remote).or_insert_with(|| Pair {
-            cipher: PairCipher::new(&handshaker.membership, keys, handshaker.local.member, remote),
+            cipher: PairCipher::new(
+                handshaker.membership.get(),
+                keys,
+                handshaker.local.member,
+                remote,
+            ),
             recent_salts: VecDeque::new(),
         })
     }

@@ -4,14 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use crate::runtime::routes::is_public_address;
 use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::ReplicaId;
+use kupari_types::{LatestMembership, MemberSet};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -48,7 +50,7 @@ pub(super) struct Connection {
 
 /// What the transport shares with its listener and dialers.
 pub(super) struct Handshaker {
-    pub membership: Arc<Membership>,
+    pub membership: LatestMembership,
     pub local: NodeId,
     pub replica_count: u8,
     pub tls: Tls,
@@ -67,6 +69,8 @@ pub(super) struct Policy {
     /// The siblings that have refused a TCP connection since the owner last asked.
     pub stopped_siblings: BTreeSet<ReplicaId>,
     pub deny_list: DenyList,
+    /// The members that are dialed only at public IP addresses.
+    pub public_members: MemberSet,
     /// The nodes to which a handshake is in progress, and since when.
     dialed_nodes: HashMap<NodeId, Instant>,
     admission: Admission,
@@ -87,6 +91,7 @@ impl Policy {
             identities,
             stopped_siblings,
             deny_list,
+            public_members: MemberSet::default(),
             dialed_nodes,
             admission,
         }
@@ -147,8 +152,19 @@ impl Handshaker {
     }
 
     /// Connects to the first IP address of `address` that answers.
-    async fn connect_tcp(&self, address: &Address) -> Result<TcpStream, HandshakeError> {
-        let resolved = kupari_client::resolve_address(address.as_str()).await;
+    async fn connect_tcp(
+        &self,
+        remote: NodeId,
+        address: &Address,
+    ) -> Result<TcpStream, HandshakeError> {
+        let must_be_public = self.lock_policy().public_members.contains(remote.member);
+        let resolved =
+            kupari_client::resolve_address(address.as_str()).await.and_then(|mut resolved| {
+                resolved.retain(|address| !must_be_public || is_public_address(address.ip()));
+                let error =
+                    "the published address is private, and allow_private_addresses is not set";
+                if resolved.is_empty() { Err(io::Error::other(error)) } else { Ok(resolved) }
+            });
         let attempts =
             (resolved.map_err(HandshakeError::Unresolved)?.into_iter()).map(|address| async move {
                 self.limit_time(CONNECT_TIMEOUT, TcpStream::connect(address)).await.flatten()
@@ -163,11 +179,11 @@ impl Handshaker {
         address: &Address,
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
-            let mut tcp_stream = self.connect_tcp(address).await?;
+            let mut tcp_stream = self.connect_tcp(remote, address).await?;
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
-                network_id: *self.membership.config.network_id(),
+                network_id: *self.membership.get().config.network_id(),
                 dialer: self.local,
                 listener: remote,
                 replica_count: self.replica_count,
@@ -236,7 +252,7 @@ impl Handshaker {
         if member == self.local.member {
             identities.record_duplicate_sibling(replica, source);
         }
-        let member = self.membership.registry.get_name(member);
+        let member = self.membership.get().registry.get_name(member);
         tracing::warn!(member, replica, %source, "refused a duplicate of a running node");
         Refusal::Duplicate
     }
@@ -250,10 +266,10 @@ impl Handshaker {
         let precedence = DIAL_PRECEDENCE * self.lock_policy().slowdown;
         let is_dialing = dialed_at.is_some_and(|time| time.elapsed() < precedence);
         let replica_limit = if is_sibling { self.replica_count } else { MAX_REPLICA_COUNT as u8 };
-        if hello.network_id != *self.membership.config.network_id() {
+        if hello.network_id != *self.membership.get().config.network_id() {
             Err(Refusal::Network)
         } else if hello.listener != self.local
-            || !self.membership.registry.contains(remote.member)
+            || self.membership.get().registry.find_record(remote.member).is_none()
             || remote.replica >= replica_limit
             || remote == self.local
         {
@@ -272,7 +288,7 @@ impl Handshaker {
     }
 
     fn get_key(&self, remote: NodeId) -> &PublicKey {
-        &self.membership.config.genesis().members[remote.member.index()].signing_key
+        &self.membership.get().registry.get_record(remote.member).signing_key
     }
 }
 

@@ -128,8 +128,12 @@ impl Transport {
         let handshaker = self.connector.handshaker.clone();
         let local = handshaker.local;
         let siblings = (0..handshaker.replica_count).filter(|&replica| replica != local.replica);
-        let peers =
-            handshaker.membership.registry.accounts().filter(|&member| member != local.member);
+        let peers = handshaker
+            .membership
+            .get()
+            .registry
+            .accounts()
+            .filter(|&member| member != local.member);
         for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
             self.restart_dialers(endpoint, |hints, remote| match endpoint {
                 Endpoint::Peer(_) => hints.get_dial_delay(remote),
@@ -158,13 +162,14 @@ impl Transport {
             Endpoint::Peer(_) => state.links.iter().all(|link| link.remote != remote),
             Endpoint::Sibling(replica) => remote.replica == replica,
         };
-        state.dialers = std::iter::zip(0.., &self.addresses[member.index()])
-            .map(|(replica, address)| (NodeId { member, replica }, address))
-            .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
-            .map(|(remote, address)| {
-                let start = Instant::now() + get_delay(&self.leader_hints, remote);
-                (remote, self.connector.spawn_dialer(remote, address.clone(), start))
-            })
-            .collect();
+        state.dialers =
+            std::iter::zip(0.., self.addresses.get(member.index()).into_iter().flatten())
+                .map(|(replica, address)| (NodeId { member, replica }, address))
+                .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
+                .map(|(remote, address)| {
+                    let start = Instant::now() + get_delay(&self.leader_hints, remote);
+                    (remote, self.connector.spawn_dialer(remote, address.clone(), start))
+                })
+                .collect();
     }
 }

@@ -8,7 +8,6 @@ mod refusals;
 
 use std::net::Ipv4Addr;
 
-use kupari_files::DenyList;
 use kupari_protocol::MAX_PEER_MESSAGE_BYTES;
 use kupari_protocol::scheduler::{CHUNK_BYTES, FrameHeader};
 use kupari_types::testing::TestNetwork;
@@ -75,7 +74,7 @@ impl Fixture {
     fn get_routes(&self) -> Routes {
         let get_address = |listener: &Arc<TcpListener>| listener.local_addr().unwrap().into();
         let addresses = self.listeners.iter().map(|nodes| nodes.iter().map(get_address).collect());
-        Routes { addresses: addresses.collect(), deny_list: DenyList::default() }
+        Routes { addresses: addresses.collect(), ..Routes::default() }
     }
 
     fn start_transport(&self, member: u32, replica: ReplicaId) -> Transport {

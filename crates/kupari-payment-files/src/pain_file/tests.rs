@@ -12,7 +12,8 @@ fn validate_text(text: &str) -> Result<Validator> {
 }
 
 fn validate_with_template(text: &str, template: NewPayment) -> Result<Validator> {
-    let members = (0..3).map(|index| Member { name: format!("member-{index}") });
+    let members =
+        (0..3).map(|index| Member { name: format!("member-{index}"), ..Member::default() });
     let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
     read_rows(text, &mut validator, &TimeZone::posix(HELSINKI).unwrap()).map(|()| validator)
 }
@@ -339,8 +340,8 @@ fn truncated_account_id_never_pays_another_member() {
         (prefix, "member-2", None),
         (&east_id, west, None),
     ] {
-        let members =
-            ["member-0", "member-2", prefix, east, west].map(|name| Member { name: name.into() });
+        let members = ["member-0", "member-2", prefix, east, west]
+            .map(|name| Member { name: name.into(), ..Member::default() });
         let mut validator =
             Validator::new("member-0", Currency::DEFAULT, members.into(), NewPayment::default());
         let text = FILE.replace("member-1", account_id).replace("Pori Warehouse", name);

@@ -107,7 +107,7 @@ impl Aggregation {
             }
             AggregationMessage::Collectors(collectors) => {
                 if !collectors.iter().flatten().all(|&it| step.membership.registry.contains(it)) {
-                    return Err(InvalidData("unknown collector"));
+                    return Err(InvalidData::UNKNOWN_COLLECTOR);
                 }
                 self.collector.set_collectors(from, collectors);
             }

@@ -235,7 +235,7 @@ impl PaymentRequest {
             Err(PaymentError::InvalidId)
         } else if let Some((field, max_chars)) = self.remittance.find_long_text() {
             Err(PaymentError::TextTooLong { field: field.to_owned(), max_chars: max_chars as u32 })
-        } else if self.payee == payer || self.payee > membership.config.ledger_payee() {
+        } else if self.payee == payer || self.payee.index() >= membership.registry.payee_count() {
             Err(PaymentError::InvalidPayee)
         } else if self.amount == 0 {
             Err(PaymentError::InvalidAmount)

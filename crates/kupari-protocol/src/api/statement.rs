@@ -32,7 +32,7 @@ impl Statement {
 
     /// Returns the sequence numbers of `payer` that belong to this statement.
     pub fn get_sequences(&self, payer: AccountId) -> std::ops::Range<u64> {
-        let get_end = |settlement: &Settlement| settlement.pairs[payer.index()].next_sequence;
+        let get_end = |settlement: &Settlement| settlement.get_next_sequence(payer);
         self.opening.as_ref().map_or(0, get_end)..get_end(&self.closing)
     }
 

@@ -153,7 +153,7 @@ impl LockRecovery {
         if step.poll_deadline(self.next_query_ms) {
             self.send_queries(step);
         }
-        let report_count = self.reporters.len();
+        let report_count = step.membership.committee.count_members(&self.reporters);
         if report_count < step.membership.committee.quorum_size() {
             return false;
         }

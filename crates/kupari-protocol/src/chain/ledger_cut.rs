@@ -18,10 +18,12 @@ use crate::chain::fetch_queue::list_head_indexes;
 use crate::chain::record::ChainRecord;
 use crate::step::Step;
 
-/// Returns whether `view` may replace the observed one.
+/// Returns whether `view` may replace the observed one. One with more accounts is for the next leader.
 pub(crate) fn is_later_view(step: &Step, view: &LedgerView) -> bool {
     let observed = step.state().ledger();
-    observed.height < view.height && view.may_follow(observed)
+    observed.height < view.height
+        && view.may_follow(observed)
+        && view.accounts.len() == observed.accounts.len()
 }
 
 /// Observes the block of `update`, or asks for the accepted heads that the cut and `update` lack.

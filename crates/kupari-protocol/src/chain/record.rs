@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use kupari_types::Digest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView};
 use kupari_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, RemittanceProof, SignedHeader,
+    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, RemittanceProof,
+    SignedHeader,
 };
 
 use crate::chain::state::logged_batch::LoggedBatch;
@@ -70,6 +72,8 @@ define_tagged_enum! {
         KeepAcceptedHead(CutEntry) = 48,
         /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.
         SetForgottenIndex(u64) = 57,
+        /// Adds the accounts that the state lacks of these members, which are all that the ledger has admitted.
+        AddAccounts { admitted: Vec<MemberRecord>, network_id: Digest } = 90,
         /// Notes that forgotten headers of the member that start below this sequence number belong to it too.
         SetForgottenEndSequence(u64) = 160,
         /// Supplies the signatures of the pending batches that the next `Advance` certifies through a descendant.
@@ -190,6 +194,9 @@ impl MemberState {
                 _ = self.chain.sorted_layout_limits.insert(payer, index)
             }
             &ChainRecord::SetForgottenIndex(index) => self.chain.forgotten_index = Some(index),
+            ChainRecord::AddAccounts { admitted, network_id } => {
+                self.add_accounts(admitted, network_id)
+            }
             ChainRecord::ResumeRollback => self.resume_rollback(),
         }
     }

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{AccountId, Cut, CutEntry, Head, Membership, RemittanceProof};
+use kupari_types::{Digest, MemberRecord};
 
 use crate::formats::Section;
 use crate::safety::ReleasedHeaders;
@@ -90,6 +91,16 @@ impl ChainState {
             forgotten_end_sequence: 0,
             ancestor_signatures: Vec::new(),
         }
+    }
+
+    /// Lengthens every list that ids index. The view gets the opening accounts, and so loses its signature.
+    pub fn add_accounts(&mut self, admitted: &[MemberRecord], network_id: &Digest) {
+        (self.ledger, self.view_signature) = (self.ledger.with_admitted(admitted).into(), None);
+        let account_count = self.ledger.accounts.len();
+        self.cut.add_accounts(account_count, network_id);
+        self.locks.resize(account_count, LockedChain::default());
+        self.incoming.resize(account_count, Coverage::default());
+        self.outgoing.resize(account_count, Coverage::default());
     }
 }
 

@@ -150,7 +150,7 @@ pub(super) fn create_listing(
         statement_count: statements.count,
         settlement_count: ledger.settlement_count.max(has_uncounted_settlement.into()),
         received_totals: list_totals(Direction::Incoming, member_count),
-        sent_totals: list_totals(Direction::Outgoing, member_count + 1),
+        sent_totals: list_totals(Direction::Outgoing, step.membership.registry.payee_count()),
         unrecovered_payees: state.list_unrecovered_payees(),
         check_version,
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use kupari_replication::{WitnessQuorum, WitnessRequest};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerView, WriterRecord};
-use kupari_types::{AccountId, MemberSet, Membership, SignedHeader};
+use kupari_types::{AccountId, Epoch, MemberSet, Membership, SignedHeader};
 
 use super::create_send;
 use crate::Effect;
@@ -90,6 +90,10 @@ impl WitnessCaller {
                 ((promised.unwrap_or(0).max(record.ballot), record), None);
         }
         self.membership = membership.clone();
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.membership.epoch()
     }
 
     /// Returns whether a reply of `witness` for `committee_version` counts.

@@ -48,7 +48,7 @@ pub(crate) fn list_history_totals(
 }
 
 fn list_totals(step: &Step, view: &LedgerView) -> [u128; 4] {
-    let genesis = &step.membership.config.genesis().members[step.member.index()];
+    let genesis = step.membership.registry.get_record(step.member);
     let account = view.get_account(step.member);
     let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
     let is_returned = view.governance.roster.is_unbonded(step.member);

@@ -244,7 +244,7 @@ impl Backfill {
         {
             return;
         }
-        for payee in step.membership.registry.accounts() {
+        for (payee, _) in step.membership.clone().registry.iter_firms() {
             if step.state().get_uncovered_amount(Outgoing, payee) > 0 {
                 self.get_fetch(step, Outgoing, payee);
             }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use kupari_types::{AccountId, Membership};
+use kupari_types::AccountId;
 
 use crate::message::Direction::Incoming;
 use crate::state::MemberState;
@@ -19,14 +19,14 @@ pub(crate) struct FeedStalls {
 }
 
 impl FeedStalls {
-    pub fn sample_state(&mut self, membership: &Membership, state: &MemberState, now_ms: u64) {
+    pub fn sample_state(&mut self, state: &MemberState, now_ms: u64) {
         if now_ms < self.next_sample_ms {
             return;
         }
         self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
-        let payers = membership
-            .registry
-            .accounts()
+        let payers = (0..)
+            .map(AccountId)
+            .take(state.account_count())
             .filter(|&it| state.get_uncovered_amount(Incoming, it) > 0);
         let stalls = payers.map(|payer| {
             let total = state.get_coverage(Incoming, payer).total;

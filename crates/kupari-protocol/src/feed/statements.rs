@@ -61,6 +61,10 @@ impl StatementKeeper {
 
     pub fn advance(&mut self, step: &mut Step) {
         self.follow_view(step);
+        let last_number = self.reported_view.governance.get_earlier_settlement_count(step.member);
+        if step.state().statements().count < last_number {
+            step.record(FeedRecord::CopySettlements { settlements: Vec::new(), last_number });
+        }
         let (count, settlement_count) =
             (step.state().statements().count, self.reported_view.settlement_count);
         if count >= settlement_count

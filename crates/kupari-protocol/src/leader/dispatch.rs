@@ -46,6 +46,9 @@ fn is_vote(message: &PeerMessage) -> bool {
 
 impl Leader {
     pub fn handle_peer_link(&mut self, peer: AccountId, is_connected: bool) {
+        if peer.index() >= self.account_count() {
+            return;
+        }
         self.step.peers.set_connected(peer, is_connected);
         self.catch_up.cut_sync.requests.handle_link_change(self.step.now_ms(), peer);
         if is_connected {
@@ -65,9 +68,15 @@ impl Leader {
     }
 
     pub fn handle_peer_message(&mut self, from: AccountId, message: PeerMessage) {
-        if self.step.peers.is_banned(from, self.step.now_ms()) {
+        if from.index() >= self.account_count()
+            || self.step.peers.is_banned(from, self.step.now_ms())
+        {
             return;
         }
+        let governance = &self.step.state().ledger().governance;
+        let has_admissions =
+            !(governance.applications.is_empty() && governance.roster.admitted().is_empty());
+        self.step.peers.has_admissions = has_admissions;
         let bound = message.as_limits().get_bound(self.step.membership.registry.account_count());
         if get_encoded_size(&message) > bound.max_bytes {
             self.step.ban(from, "message is too large for its type");

@@ -26,7 +26,8 @@ pub(super) fn get_member_status(
     waiting_on: Option<String>,
     settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
-    let (state, members) = (step.state(), || step.membership.registry.accounts());
+    let (state, members) =
+        (step.state(), || step.membership.registry.iter_firms().map(|(member, _)| member));
     let next_sequence = state.cut().get_next_sequence(step.member);
     let unanswered = members().map(|payee| MissingRange {
         counterparty: payee,
@@ -52,7 +53,12 @@ pub(super) fn get_member_status(
             .filter(|&payer| !step.peers.is_connected(payer))
             .count() as u16,
         connected_member_count: step.peers.connected_count() as u16,
-        absent_members: members().filter(|&member| !step.peers.is_connected(member)).collect(),
+        absent_members: step
+            .membership
+            .committee
+            .members()
+            .filter(|&member| !step.peers.is_connected(member))
+            .collect(),
         link_quality: match pacemaker.is_overloaded() {
             true => LinkQuality::Overloaded,
             false => ranking.topology.get_quality(step.member),

@@ -1,18 +1,27 @@
 //! The peer messages that a node handles whether or not it leads.
 
+use std::sync::Arc;
+
+use kupari_types::Roster;
+
 use crate::formats::define_tagged_enum;
-use crate::formats::limits::Work::Paced;
+use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
 use crate::message::FailoverMessage;
 use crate::scheduler::Class::Control;
 use crate::scheduler::Traffic;
 
+/// Holds the keys of the most accounts, and thousands of committees.
+const MAX_ROSTER_BYTES: usize = 1 << 20;
+
 define_tagged_enum! {
-    /// A message about failover, which needs no leader.
+    /// A message about failover or the accounts, which needs no leader.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum NodeMessage {
         /// Goes to every connected node of the recipient, whether or not it leads.
         Failover(Box<FailoverMessage>) = 27,
+        /// The ledger's signed roster, which has the accounts that are not in the genesis file.
+        Roster(Arc<Roster>) = 79,
     }
 }
 
@@ -20,6 +29,7 @@ impl MessageLimits for NodeMessage {
     fn get_traffic(&self) -> Traffic {
         let (name, class, lifetime_ms) = match self {
             Self::Failover(_) => ("failover", Control, LIFETIME_MS),
+            Self::Roster(_) => ("roster", Control, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -29,6 +39,8 @@ impl MessageLimits for NodeMessage {
             // Has a fixed size, and is handled by the node. Ten requests per second are verified for each
             // sender, and replace its one register. A reply counts once per round.
             Self::Failover(_) => (0, Paced),
+            // Dropped unless it has a new account. It is then hashed, and one signature is checked.
+            Self::Roster(_) => (MAX_ROSTER_BYTES, Linear),
         };
         Bound::new(variable_bytes, work)
     }

@@ -28,6 +28,7 @@ impl<H: HistoryStore> Node<H> {
     pub(super) fn handle_peer_link(&mut self, member: AccountId, is_connected: bool) {
         if is_connected {
             self.uplink.add_connected(member);
+            self.send_roster(member);
             let record = self.replica.get_writer_record();
             self.effects.extend(self.witness_caller.handle_connected(member, record));
         } else {

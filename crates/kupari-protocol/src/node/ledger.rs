@@ -1,9 +1,11 @@
 //! Passes ledger blocks to replication, the leader and the watcher.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, ObservedView};
 
+use super::membership::extend_view;
 use super::{Effect, Node, Result};
 use crate::chain::view_age::HeightBound;
 use crate::history::HistoryStore;
@@ -39,6 +41,12 @@ impl<H: HistoryStore> Node<H> {
         self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state)
     }
 
+    /// Returns whether this node has fetched a block, and knows every account of the watched state.
+    pub(super) fn can_watch(&self) -> bool {
+        self.ledger_update.is_some()
+            && self.get_watched_state().account_count() <= self.membership.registry.account_count()
+    }
+
     pub(super) fn get_latest_ledger_view(&self) -> &Arc<LedgerView> {
         let replicated = self.committed.ledger();
         (self.ledger_update.as_ref().map(|update| &update.view))
@@ -72,7 +80,9 @@ impl<H: HistoryStore> Node<H> {
         if self.ledger_update.as_ref().is_none_or(|previous| previous.view.height < view.height) {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
-        let record = view.get_account(self.options.member).writer_record;
+        // The member was admitted later.
+        let Some(account) = view.accounts.get(self.options.member.index()) else { return };
+        let record = account.writer_record;
         self.follow_view(view);
         self.replica.handle_ledger_block(self.now, view.height, record);
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
@@ -109,8 +119,7 @@ impl<H: HistoryStore> Node<H> {
             LedgerLinkEvent::SubmissionFailed(error) => health.submission_error = Some(error),
             LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
             LedgerLinkEvent::CutRequired => {
-                let checkpoints =
-                    create_whole_checkpoints(&self.membership, self.get_watched_state());
+                let checkpoints = create_whole_checkpoints(self.get_watched_state());
                 self.effects.extend(checkpoints.into_iter().map(Effect::SubmitTransaction));
             }
         }
@@ -150,9 +159,19 @@ impl<H: HistoryStore> Node<H> {
             self.leaderless_state =
                 Some((last_index, self.replay_unapplied_entries(HistorySink::Discard)?));
         }
-        if let Some(LedgerUpdate { view, .. }) = &self.ledger_update {
-            let state = self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state);
-            let transactions = self.watcher.advance(self.now, state, view);
+        if let Some(LedgerUpdate { view, .. }) =
+            self.ledger_update.as_ref().filter(|_| self.can_watch())
+        {
+            // Settling must not wait until the log has committed a new account.
+            let mut state = Cow::Borrowed(
+                self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state),
+            );
+            if state.account_count() < self.membership.registry.account_count() {
+                let (roster, config) = (self.membership.roster(), &self.membership.config);
+                state.to_mut().add_accounts(roster.admitted(), config.network_id());
+            }
+            let transactions =
+                self.watcher.advance(self.now, &*state, &extend_view(&self.membership, view));
             self.effects.extend(transactions.into_iter().map(Effect::SubmitTransaction));
             self.effects.extend(self.watcher.take_head_request().map(Effect::FetchLedgerHeads));
         }

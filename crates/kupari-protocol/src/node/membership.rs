@@ -1,45 +1,113 @@
 //! Passes each change of the membership to the parts of a node that outlast its leader.
+//!
+//! A new account lengthens every list that ids index. A [`MemberState`] gets it from a log record, a leader
+//! is built for the accounts of its working state, and acts only while the committed state has the same.
+//! Members send each other the ledger's signed roster, so that they agree on the accounts without the ledger.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use kupari_types::Membership;
-use kupari_types::ledger::LedgerView;
+use kupari_types::encoding::encode;
+use kupari_types::ledger::{Governance, LedgerView};
+use kupari_types::{AccountId, Membership, Roster};
 
 use super::Node;
+use crate::Effect;
+use crate::chain::record::ChainRecord;
 use crate::history::HistoryStore;
+use crate::message::{NodeMessage, PeerMessage};
+use crate::state::{MemberState, Record};
 
 impl<H: HistoryStore> Node<H> {
-    /// Returns the membership as of the latest block that this node knows.
+    /// Returns the membership of the latest signed roster that this node knows.
     pub fn membership(&self) -> &Arc<Membership> {
         &self.membership
+    }
+
+    /// Returns the governance in the latest block that this node knows.
+    pub fn get_governance(&self) -> &Arc<Governance> {
+        &self.get_latest_ledger_view().governance
     }
 
     /// Takes the roster of `view`, if it is a later one.
     pub(super) fn follow_view(&mut self, view: &LedgerView) {
         let roster = &view.governance.roster;
+        self.follow_roster(roster);
+        if roster.epoch() > self.witness_caller.epoch() {
+            let membership = self.membership.with_roster(roster);
+            let (epoch, member_count) = (roster.epoch(), membership.committee.member_count());
+            tracing::info!(epoch, member_count, "a new epoch has started");
+            self.replica.set_committee_version(membership.get_committee_version());
+            self.witness.set_membership(&membership);
+            self.witness_caller.set_membership(&membership, view);
+        }
+    }
+
+    fn follow_roster(&mut self, roster: &Arc<Roster>) {
         if roster.is_later_than(self.membership.roster()) {
             self.membership = self.membership.with_roster(roster);
-            let (epoch, committee) = (roster.epoch(), &self.membership.committee);
-            tracing::info!(
-                epoch,
-                member_count = committee.member_count(),
-                "the membership has changed"
-            );
-            self.replica.set_committee_version(self.membership.get_committee_version());
-            self.witness.set_membership(&self.membership);
-            self.witness_caller.set_membership(&self.membership, view);
             self.watcher.set_membership(&self.membership);
+        }
+    }
+
+    /// Takes a peer's `roster`, if the ledger has signed it and it has an unknown account.
+    pub(super) fn handle_roster(&mut self, roster: &Arc<Roster>) {
+        let has_new_account = roster.admitted().len() > self.membership.roster().admitted().len();
+        if has_new_account && roster.verify(&self.membership.config) {
+            self.follow_roster(roster);
+        }
+    }
+
+    /// Tells `peer` of the accounts that are not in the genesis file.
+    pub(super) fn send_roster(&mut self, peer: AccountId) {
+        let roster = self.membership.roster();
+        if !roster.admitted().is_empty() {
+            let message = PeerMessage::Node(NodeMessage::Roster(roster.clone()));
+            self.effects.push_back(Effect::SendPeer { to: peer, message });
         }
     }
 
     /// Follows the latest view, and gives the leader what its report on a handover needs of the witness.
     pub(super) fn follow_membership(&mut self) {
         self.follow_view(&self.get_latest_ledger_view().clone());
-        let epoch = self.membership.epoch();
+        let epoch = self.witness_caller.epoch();
         if let Some(handover) = self.leader.as_mut().map(|leader| &mut leader.handover)
             && handover.witness_requests.as_ref().is_none_or(|(earlier, _)| *earlier < epoch)
         {
             handover.witness_requests = self.witness.list_final_requests().map(|it| (epoch, it));
         }
+    }
+
+    /// Returns whether the leader was built for another committee or for fewer accounts.
+    pub(super) fn is_leader_outdated(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| {
+            leader.is_outdated(self.committed.ledger())
+                || leader.account_count() < self.membership.registry.account_count()
+        })
+    }
+
+    /// Appends the accounts that the `state` after the whole log lacks, to both.
+    pub(super) fn log_new_accounts(&mut self, state: &mut MemberState) {
+        if state.account_count() < self.membership.registry.account_count() {
+            let (admitted, &network_id) =
+                (self.membership.roster().admitted(), self.membership.config.network_id());
+            state.add_accounts(admitted, &network_id);
+            let record = ChainRecord::AddAccounts { admitted: admitted.to_vec(), network_id };
+            self.replica.append(encode(&vec![Record::from(record)]).into());
+            for peer in Vec::from_iter(self.uplink.connected.iter().copied()) {
+                self.send_roster(peer);
+            }
+        }
+    }
+}
+
+/// Returns `view` with the accounts of `membership`.
+pub(super) fn extend_view<'a>(
+    membership: &Membership,
+    view: &'a LedgerView,
+) -> Cow<'a, LedgerView> {
+    match view.accounts.len() < membership.registry.account_count() {
+        true => Cow::Owned(view.with_admitted(membership.roster().admitted())),
+        false => Cow::Borrowed(view),
     }
 }

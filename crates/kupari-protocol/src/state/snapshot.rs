@@ -59,7 +59,7 @@ impl MemberState {
                 feed: read_section(bytes)?,
                 access: read_section(bytes)?,
             },
-            2..VERSION => migration::read_state(membership, version, bytes)?,
+            2..VERSION => migration::read_state(&membership.to_genesis(), version, bytes)?,
             _ => {
                 return Err(create_error(format!(
                     "the snapshot has format version {version}, expected 2 to {VERSION}"

@@ -9,6 +9,19 @@ use super::Step;
 pub(crate) struct InvalidData(pub &'static str);
 
 impl InvalidData {
+    pub const UNKNOWN_PAYERS: Self = Self("payers are not members in increasing order");
+    pub const UNKNOWN_COLLECTOR: Self = Self("unknown collector");
+    pub const WRONG_LIST_LENGTH: Self = Self("list does not have one item per member");
+    pub const WRONG_DISTANCE_COUNT: Self = Self("link report without one distance per member");
+    pub const WRONG_RELAY_TASK: Self = Self("relay task does not match its notice");
+    /// An honest peer causes these while it knows of another number of accounts.
+    pub const ACCOUNT_COUNT_ERRORS: [Self; 5] = [
+        Self::UNKNOWN_PAYERS,
+        Self::UNKNOWN_COLLECTOR,
+        Self::WRONG_LIST_LENGTH,
+        Self::WRONG_DISTANCE_COUNT,
+        Self::WRONG_RELAY_TASK,
+    ];
     /// A certificate of an epoch that this member has yet to see. Its sender may be honest, and is not ignored.
     pub const UNKNOWN_EPOCH: Self = Self("certificate of an unknown epoch");
 
@@ -27,13 +40,13 @@ pub(crate) fn check_payer_order(
     payers: impl Iterator<Item = AccountId> + Clone,
 ) -> Result<(), InvalidData> {
     let is_valid = step.membership.registry.are_ordered_accounts(payers);
-    is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
+    is_valid.then_some(()).ok_or(InvalidData::UNKNOWN_PAYERS)
 }
 
 /// Checks that `items` has one item per member.
 pub(crate) fn check_member_list<T>(step: &Step, items: &[T]) -> Result<(), InvalidData> {
     let is_valid = items.len() == step.membership.registry.account_count();
-    is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
+    is_valid.then_some(()).ok_or(InvalidData::WRONG_LIST_LENGTH)
 }
 
 /// Checks [`Batch::has_valid_payees`].

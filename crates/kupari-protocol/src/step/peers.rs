@@ -26,6 +26,10 @@ pub(crate) struct Peers {
     member: AccountId,
     peers: Vec<Peer>,
     connected_count: usize,
+    /// Nobody is banned before this time, because honest members may still know fewer accounts.
+    pub bans_start_ms: u64,
+    /// Whether the network has an application or an admitted member.
+    pub has_admissions: bool,
     pub verification_us: FairShare,
     forwarded_verification_us: FairShare,
 }
@@ -37,7 +41,15 @@ impl Peers {
         peers[member.index()].is_connected = true;
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
         let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
-        Self { member, peers, verification_us, forwarded_verification_us, connected_count: 1 }
+        Self {
+            member,
+            peers,
+            verification_us,
+            forwarded_verification_us,
+            connected_count: 1,
+            bans_start_ms: 0,
+            has_admissions: false,
+        }
     }
 
     /// Returns the allowances for verifying forwarded batches, or else those for any other message.

@@ -58,12 +58,13 @@ pub fn create_checkpoint(
 
 /// Returns every head in `state`, for a restore of the ledger: the cut, and the heads that the ledger
 /// had accepted of unsettleable payers.
-pub(crate) fn create_whole_checkpoints(
-    membership: &Membership,
-    state: &MemberState,
-) -> Vec<Transaction> {
+pub(crate) fn create_whole_checkpoints(state: &MemberState) -> Vec<Transaction> {
     let cuts: [Vec<_>; 2] = [
-        membership.registry.accounts().filter_map(|payer| state.cut().get_entry(payer)).collect(),
+        (0..)
+            .map(AccountId)
+            .take(state.account_count())
+            .filter_map(|it| state.cut().get_entry(it))
+            .collect(),
         state.accepted_heads().values().cloned().collect(),
     ];
     let cuts = cuts.into_iter().filter(|entries| !entries.is_empty());

@@ -44,6 +44,15 @@ impl Chains {
         }
     }
 
+    /// Adds the accounts that `membership` has admitted.
+    pub fn set_membership(&mut self, membership: &Arc<Membership>) {
+        let account_count = membership.registry.account_count();
+        self.cut.add_accounts(account_count, membership.config.network_id());
+        self.headers.resize(account_count, BTreeMap::new());
+        self.payments.resize(account_count, BTreeMap::new());
+        self.membership = membership.clone();
+    }
+
     pub fn cut(&self) -> &Cut {
         &self.cut
     }
@@ -227,7 +236,7 @@ impl Chains {
 
     /// Checks that the `cut` of `owner` has only certified heads and is solvent by itself.
     pub(super) fn check_cut(&self, cut: &Cut, ledger: &LedgerView, owner: &str) -> Outcome {
-        for payer in self.membership.registry.accounts() {
+        for payer in self.membership.registry.accounts().take(cut.account_count()) {
             let Some(head) = cut.get_head(payer) else { continue };
             require!(
                 self.is_certified(head.header()),

@@ -144,8 +144,10 @@ impl Simulation {
         if !self.checker.is_honest(*member) {
             return Ok(());
         }
-        let state = MemberState::from_stored_log(&self.membership, *member, &disk.durable.log)
+        let mut state = MemberState::from_stored_log(&self.membership, *member, &disk.durable.log)
             .map_err(|error| violation!(LoneSettlement, "unreadable log of {member}: {error}"))?;
+        state
+            .add_accounts(self.membership.roster().admitted(), self.membership.config.network_id());
         let entries = self
             .membership
             .registry

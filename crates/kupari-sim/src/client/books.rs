@@ -42,10 +42,8 @@ impl Simulation {
             books.change_totals[change.kind as usize] = change.total;
         }
         if let EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) = event {
-            let (genesis, account) = (
-                &self.membership.config.genesis().members[member.index()],
-                statement.closing.account,
-            );
+            let (genesis, account) =
+                (self.membership.registry.get_record(member), statement.closing.account);
             let deposited = account.deposited - u128::from(genesis.deposit_minor);
             let totals = [
                 deposited,
@@ -65,6 +63,8 @@ impl Simulation {
                 "member {member} has {statement:?}, but events only for {:?}",
                 books.change_totals
             );
+            let earlier_count = self.ledger.view().governance.get_earlier_settlement_count(member);
+            books.statement_count = books.statement_count.max(earlier_count);
             let get_settlement = |number| self.ledger.settlements.get_settlement(member, number);
             require!(
                 statement.opening.as_ref().map(|opening| opening.account)
@@ -88,8 +88,7 @@ impl Simulation {
     }
 
     pub(super) fn check_balance(&mut self, group: GroupId, balance: &Balance) -> Outcome {
-        let deposit = self.membership.config.genesis().members[self.groups[group].member.index()]
-            .deposit_minor;
+        let deposit = self.membership.registry.get_record(self.groups[group].member).deposit_minor;
         let sum = balance.saved.cast_signed() - balance.unreported - i128::from(deposit);
         self.check_sum_at(group, balance.cursor, sum)
     }

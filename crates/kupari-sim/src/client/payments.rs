@@ -172,6 +172,12 @@ impl Simulation {
             let view = match answer {
                 Ok(view) => view,
                 Err(PaymentError::QueueFull | PaymentError::DailyLimit { .. }) => None,
+                // The member has yet to learn of the payee's admission.
+                Err(PaymentError::InvalidPayee)
+                    if payment.request.payee > self.membership.config.ledger_payee() =>
+                {
+                    None
+                }
                 // The member forgot the id, and then accepted the client's conflicting request.
                 Err(PaymentError::IdConflict { field, .. }) if !is_intact && field == "payee" => {
                     payment.status = Some(PaymentStatus::Failed(Failure::PossibleDuplicate));
@@ -328,9 +334,8 @@ impl Simulation {
             PaymentStatus::Settled { sequence, statement } => {
                 let is_settled_by = |number| {
                     let settlement = self.ledger.settlements.get_settlement(member, number);
-                    settlement.is_some_and(|settlement| {
-                        sequence < settlement.pairs[member.index()].next_sequence
-                    })
+                    settlement
+                        .is_some_and(|settlement| sequence < settlement.get_next_sequence(member))
                 };
                 sequences.contains(&sequence)
                     && statement

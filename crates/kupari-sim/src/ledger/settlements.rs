@@ -42,7 +42,7 @@ impl Settlements {
     pub fn get_settlement(&self, member: AccountId, number: u64) -> Option<Settlement> {
         let MaturedCut { block, accounts } = self.matured_cuts.get(&number)?;
         let pairs = SettledPair::list_from_chains(&self.chains[&block.checkpoint_height], member);
-        Some(Settlement { block: *block, account: accounts[member.index()], pairs })
+        Some(Settlement { block: *block, account: *accounts.get(member.index())?, pairs })
     }
 }
 

@@ -2,18 +2,21 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{CatchUpMessage, CutUpdate};
-use kupari_types::crypto::Signer;
+use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::ledger::{
     AccountStatus, DEMAND_BLOCK_COUNT, Motion, OwnerAction, OwnerRequest, Transaction,
 };
+use kupari_types::ledger::{ApplicationTerms, SignedTransaction};
 use kupari_types::{AccountId, Batch, Certificate, Epoch, Head, MemberSet, MerkleTree};
+use kupari_types::{Digest, Domain};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::Config;
-use crate::crypto::RecordingSigner;
+use crate::byzantine::Behavior;
+use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::disk::DiskImage;
 use crate::faults::FaultKind;
-use crate::report::Outcome;
+use crate::report::{Outcome, require};
 use crate::simulation::{BOND, Event, Simulation};
 
 const PAYER: AccountId = AccountId(1);
@@ -35,6 +38,73 @@ impl Simulation {
         let action = OwnerAction::Vote { committee_version, motions };
         let voters = membership.committee.members().filter(|&it| motion != Motion::Evict(it));
         voters.into_iter().try_for_each(|voter| self.submit_as_owner(voter, action.clone()))
+    }
+
+    /// Has the issuer confirm the application of a new firm, and returns the motion to admit it.
+    fn confirm_application(&mut self, name: &str) -> Outcome<Motion> {
+        let keys = SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &name).0);
+        let member = keys.create_member_record(name.to_owned(), DEPOSIT, BOND);
+        let terms =
+            ApplicationTerms { member, owner_key: None, addresses: vec!["host:1".to_owned()] };
+        let digest = terms.compute_digest(&self.membership);
+        let confirmation =
+            Transaction::ConfirmApplication(terms.sign(&self.membership, &keys).into());
+        self.repeat_until("a confirmation", |simulation| {
+            simulation.submit_as_issuer(confirmation.clone());
+            simulation.ledger.view().governance.applications.contains_key(&digest)
+        })?;
+        Ok(Motion::Admit(digest))
+    }
+
+    fn submit_as_issuer(&mut self, transaction: Transaction) {
+        let (keys, height) = (get_ledger_keys(), self.ledger.view().height);
+        let signed = SignedTransaction::sign(
+            &self.membership,
+            AccountId::ISSUER,
+            keys.as_ref(),
+            height,
+            transaction,
+        );
+        self.ledger.server.submit_transaction(signed).expect("the transaction is valid");
+    }
+
+    /// Runs `attempt` once per second until it returns true. A restart of the ledger loses its queue.
+    fn repeat_until(
+        &mut self,
+        description: &str,
+        mut attempt: impl FnMut(&mut Self) -> bool,
+    ) -> Outcome {
+        self.wait_until(400_000, |simulation| {
+            require!(
+                attempt(simulation),
+                Progress,
+                "timeout while waiting for {description}: {:?}",
+                simulation.ledger.view().governance
+            );
+            Ok(())
+        })
+    }
+
+    /// Admits a firm, whose nodes start at once, and funds its wallet. Returns its account.
+    fn admit_member(&mut self, name: &str) -> Outcome<AccountId> {
+        let motion = self.confirm_application(name)?;
+        self.repeat_until("an admission", |simulation| {
+            simulation.membership.registry.find_account(name).is_some()
+                || simulation.pass_motion(motion).is_err()
+        })?;
+        let member = self.membership.registry.find_account(name).expect("is admitted");
+        self.submit_as_issuer(Transaction::Credit {
+            id: Digest([member.0 as u8; 32]),
+            member,
+            amount: u64::MAX,
+        });
+        Ok(member)
+    }
+
+    fn wait_for_committee(&mut self, member: AccountId) -> Outcome {
+        self.repeat_until("a larger committee", |simulation| {
+            simulation.membership.committee.contains(member)
+        })
     }
 
     fn wait_for_epoch(&mut self, epoch: Epoch) -> Outcome {
@@ -327,6 +397,102 @@ fn network_without_a_quorum_is_dissolved_and_returns_every_deposit_and_bond() ->
     Ok(())
 }
 
+#[test]
+fn admitted_members_pay_and_endorse_while_a_founder_is_offline_throughout() -> Outcome {
+    let mut simulation = start_network(create_config(7, 0))?;
+    let (offline_member, ledger) = (AccountId(6), simulation.membership.config.ledger_payee());
+    simulation.pay_and_wait(PAYER, ledger)?;
+    simulation.crash_member(offline_member);
+    let mut members = Vec::new();
+    for name in ["first", "second", "third"] {
+        let member = simulation.admit_member(name)?;
+        simulation.wait_for_committee(member)?;
+        for (payer, payee) in [(PAYER, member), (member, offline_member), (member, ledger)] {
+            simulation.pay_and_wait(payer, payee)?;
+        }
+        members.push(member);
+    }
+    assert_eq!(members, [8, 9, 10].map(AccountId));
+    // Seven of ten are a quorum only with the new members.
+    [0, 3].into_iter().for_each(|member| simulation.crash_member(AccountId(member)));
+    simulation.pay_and_wait(members[0], members[2])?;
+    simulation.finish()
+}
+
+#[test]
+fn admitted_member_that_never_starts_does_not_raise_the_quorum() -> Outcome {
+    let mut simulation = start_network(create_config(4, 0))?;
+    let motion = simulation.confirm_application("absent")?;
+    simulation.pass_motion(motion)?;
+    simulation.publish_block()?;
+    let member = simulation.membership.registry.find_account("absent").unwrap();
+    [member, AccountId(3)].into_iter().for_each(|member| simulation.crash_member(member));
+    simulation.run_for(30_000)?;
+    simulation.pay_and_wait(PAYER, member)?;
+    assert_eq!(simulation.membership.epoch(), 0);
+    Ok(())
+}
+
+#[test]
+fn members_agree_on_a_new_account_if_the_ledger_fails_after_showing_it_to_one() -> Outcome {
+    let mut simulation = start_network(create_config(4, 0))?;
+    let motion = simulation.confirm_application("new")?;
+    simulation.pass_motion(motion)?;
+    let hosts =
+        Vec::from_iter([0, 2, 3].into_iter().flat_map(|it| simulation.get_hosts(AccountId(it))));
+    simulation.ledger.disconnected_hosts.extend(hosts);
+    simulation.publish_block()?;
+    simulation.ledger.is_down = true;
+    simulation.run_for(20_000)?;
+    let member = simulation.membership.registry.find_account("new").unwrap();
+    simulation.pay_and_wait(PAYER, member)?;
+    simulation.pay_and_wait(PAYEE, member).map(drop)
+}
+
+/// Runs the random faults, load and Byzantine members of `seed` while two members join.
+fn run_admissions(seed: u64) -> Outcome {
+    let mut config = Config::from_seed(seed, Some(7));
+    config.members.iter_mut().for_each(|it| it.behaviors.retain(|&it| it != Behavior::Twins));
+    config.fault_kinds.retain(|&kind| kind != FaultKind::LoseAllDisks);
+    (config.shape, config.parameters.closing_window_blocks) = (None, 1_000);
+    let mut simulation = Simulation::new(config)?;
+    simulation.queue.schedule(0, Event::InjectFault);
+    let mut members = Vec::new();
+    for name in ["first", "second"] {
+        simulation.run_for(simulation.config.fault_phase_ms / 5)?;
+        members.push(simulation.admit_member(name)?);
+    }
+    simulation.run_for(simulation.config.fault_phase_ms / 2)?;
+    simulation.heal()?;
+    for member in members {
+        simulation.submit_as_issuer(Transaction::Credit {
+            id: Digest([member.0 as u8; 32]),
+            member,
+            amount: u64::MAX,
+        });
+        simulation.repeat_until("a larger committee", |simulation| {
+            simulation.membership.committee.contains(member)
+                || simulation.ledger.view().get_account(member).status != AccountStatus::Active
+        })?;
+    }
+    simulation.finish()
+}
+
+#[test]
+fn promises_hold_across_admissions_under_random_faults() {
+    run_seeds(600, run_admissions);
+}
+
+fn run_seeds(first_seed: u64, run_seed: fn(u64) -> Outcome) {
+    let count = std::env::var("KUPARI_EPOCH_SEEDS").map_or(4, |text| text.parse().unwrap());
+    let find_failure = |seed| match std::panic::catch_unwind(|| run_seed(seed)) {
+        Ok(outcome) => outcome.err().map(|violation| format!("seed {seed}: {violation}")),
+        Err(_) => Some(format!("seed {seed} panicked")),
+    };
+    let failures = Vec::from_iter((first_seed..first_seed + count).filter_map(find_failure));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 /// Runs the random faults, load and Byzantine members of `seed` while two honest members leave.
 fn run_departures(seed: u64) -> Outcome {
     let mut config = Config::from_seed(seed, Some(10));
@@ -355,7 +521,7 @@ fn run_departures(seed: u64) -> Outcome {
             !membership.committee.contains(member)
                 && view.get_account(member).status == AccountStatus::Closed
         };
-        crate::report::require!(leavers.iter().all(has_left), Progress, "{:?}", view.governance);
+        require!(leavers.iter().all(has_left), Progress, "{:?}", view.governance);
         Ok(())
     })?;
     simulation.finish()
@@ -363,8 +529,5 @@ fn run_departures(seed: u64) -> Outcome {
 
 #[test]
 fn promises_hold_across_departures_under_random_faults() {
-    let count = std::env::var("KUPARI_EPOCH_SEEDS").map_or(4, |text| text.parse().unwrap());
-    for seed in 500..500 + count {
-        run_departures(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
+    run_seeds(500, run_departures);
 }

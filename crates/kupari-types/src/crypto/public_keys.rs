@@ -15,6 +15,7 @@ use sha2::{Digest as _, Sha512};
 use super::{ENDORSEMENT_TAG, Endorsement, PublicKey, Signature, Verifier};
 use crate::{AccountId, Digest, GenesisError, MemberRecord, MemberSet};
 
+#[derive(Clone)]
 struct MemberKeys {
     signing_key: PublicKey,
     signing_point: EdwardsPoint,
@@ -22,7 +23,8 @@ struct MemberKeys {
 }
 
 pub(crate) struct PublicKeys {
-    members: Vec<MemberKeys>,
+    /// By account. The placeholder has none.
+    members: Vec<Option<MemberKeys>>,
     /// The sum of all endorsement keys, unless there is none.
     endorsement_key_sum: Option<bls::AggregatePublicKey>,
 }
@@ -42,33 +44,46 @@ fn add_keys(keys: Vec<bls::PublicKey>) -> Option<bls::AggregatePublicKey> {
     (!keys.is_empty()).then(|| keys.add())
 }
 
+impl MemberKeys {
+    fn decode(member: &MemberRecord) -> Option<Self> {
+        Some(Self {
+            signing_key: member.signing_key,
+            signing_point: CompressedEdwardsY(member.signing_key.0).decompress()?,
+            endorsement_key: bls::PublicKey::uncompress(&member.endorsement_key.0).ok()?,
+        })
+    }
+}
+
 impl PublicKeys {
     pub(crate) fn decode(members: &[MemberRecord]) -> Result<Self, GenesisError> {
-        let decode_keys = |member: &MemberRecord| {
-            Some(MemberKeys {
-                signing_key: member.signing_key,
-                signing_point: CompressedEdwardsY(member.signing_key.0).decompress()?,
-                endorsement_key: bls::PublicKey::uncompress(&member.endorsement_key.0).ok()?,
-            })
-        };
         let decode_member = |member: &MemberRecord| {
-            decode_keys(member)
+            MemberKeys::decode(member)
+                .map(Some)
                 .ok_or_else(|| GenesisError::InvalidKey { member: member.name.clone() })
         };
-        let members: Vec<_> = members.iter().map(decode_member).collect::<Result<_, _>>()?;
-        let endorsement_key_sum =
-            add_keys(members.iter().map(|keys| keys.endorsement_key).collect());
-        Ok(Self { members, endorsement_key_sum })
+        members.iter().map(decode_member).collect::<Result<_, _>>().map(Self::new)
+    }
+
+    fn new(members: Vec<Option<MemberKeys>>) -> Self {
+        let keys = members.iter().flatten().map(|keys| keys.endorsement_key);
+        Self { endorsement_key_sum: add_keys(keys.collect()), members }
+    }
+
+    fn find_keys(&self, account: AccountId) -> Option<&MemberKeys> {
+        self.members.get(account.index())?.as_ref()
     }
 
     /// Returns the sum of the keys of `signers`, unless there is none or one is unknown. A quorum is
     /// twice as large as the rest, so it takes half the time to subtract the rest from the sum of all.
     fn add_endorsement_keys(&self, signers: &MemberSet) -> Option<bls::PublicKey> {
         let is_majority = 2 * signers.len() > self.members.len();
-        self.members.get(signers.iter().last()?.index())?;
+        if signers.is_empty() || signers.iter().any(|signer| self.find_keys(signer).is_none()) {
+            return None;
+        }
         let accounts = (0..).map(AccountId).zip(&self.members);
         let terms = accounts.filter(|&(account, _)| signers.contains(account) != is_majority);
-        let partial_sum = add_keys(terms.map(|(_, keys)| keys.endorsement_key).collect());
+        let partial_sum =
+            add_keys(terms.filter_map(|(_, keys)| Some(keys.as_ref()?.endorsement_key)).collect());
         let mut sum = if is_majority { self.endorsement_key_sum } else { partial_sum }?;
         partial_sum.iter().filter(|_| is_majority).for_each(|absent| sum.sub_aggregate(absent));
         Some(sum.to_public_key())
@@ -102,7 +117,7 @@ impl PublicKeys {
         let mut points = Vec::with_capacity(2 * items.len() + 1);
         let (mut base_scalar, mut key_scalars) = (Scalar::ZERO, BTreeMap::new());
         for (signer, message, signature) in items {
-            let keys = self.members.get(signer.index())?;
+            let keys = self.find_keys(*signer)?;
             let (r_bytes, s_bytes) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
             let s = Scalar::from_canonical_bytes(s_bytes).into_option()?;
             let hash = Sha512::new_with_prefix(r_bytes).chain_update(keys.signing_key.0);
@@ -115,7 +130,12 @@ impl PublicKeys {
             points.push(CompressedEdwardsY(r_bytes).decompress()?);
         }
         scalars.extend(key_scalars.values());
-        points.extend(key_scalars.keys().map(|&index| self.members[index].signing_point));
+        points.extend(
+            key_scalars
+                .keys()
+                .flat_map(|&index| &self.members[index])
+                .map(|keys| keys.signing_point),
+        );
         scalars.push(base_scalar);
         points.push(ED25519_BASEPOINT_POINT);
         Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
@@ -123,12 +143,16 @@ impl PublicKeys {
 }
 
 impl Verifier for PublicKeys {
+    fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
+        let added = records.iter().map(|record| MemberKeys::decode(record.as_ref()?));
+        Box::new(Self::new(self.members.iter().cloned().chain(added).collect()))
+    }
+
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         match items {
             [] => true,
             [(signer, message, signature)] => self
-                .members
-                .get(signer.index())
+                .find_keys(*signer)
                 .is_some_and(|keys| keys.signing_key.verify(message, signature)),
             _ => self
                 .compute_batch_residue(items)

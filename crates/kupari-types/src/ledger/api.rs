@@ -1,5 +1,6 @@
 //! The JSON bodies of the ledger's HTTP API. Amounts are minor units in decimal strings.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -88,7 +89,9 @@ fn is_zero(amount: &u128) -> bool {
 impl AccountList {
     /// Returns the JSON form of `view`.
     pub fn from_view(membership: &Membership, view: &LedgerView) -> Self {
-        let accounts = membership.registry.accounts().zip(&view.accounts);
+        let membership = Arc::new(membership.clone()).with_roster(&view.governance.roster);
+        let membership = membership.as_ref();
+        let accounts = membership.registry.iter_firms().map(|(id, _)| (id, view.get_account(id)));
         Self {
             height: view.height,
             checkpoint_height: view.checkpoint_height,

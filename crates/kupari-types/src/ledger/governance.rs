@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Motion;
+use super::{AddressRecord, ApplicationTerms, Motion};
 use crate::crypto::PublicKey;
 use crate::{
     AccountId, Certificate, Committee, Digest, Epoch, Head, MemberSet, Membership, Roster,
@@ -15,6 +15,8 @@ use crate::{
 pub const READY_BLOCK_COUNT: u64 = 20;
 /// The number of blocks from a demand to its seal. A member waits as long before it demands one.
 pub const DEMAND_BLOCK_COUNT: u64 = 20;
+/// The most applications that are open at once.
+pub const MAX_APPLICATION_COUNT: usize = 128;
 /// The most headers in one [`Transaction::DemandSeals`](super::Transaction::DemandSeals).
 pub const MAX_DEMAND_COUNT: usize = 8;
 
@@ -45,6 +47,14 @@ pub struct Governance {
     pub owners: BTreeMap<AccountId, Owner>,
     /// The motions that lack a quorum of votes.
     pub votes: BTreeMap<Motion, Tally>,
+    /// By digest, the applications that the issuer has confirmed, with the block in which each lapses.
+    pub applications: BTreeMap<Digest, (ApplicationTerms, u64)>,
+    /// The peer addresses that members have published.
+    pub addresses: BTreeMap<AccountId, AddressRecord>,
+    /// The admitted accounts that are in no committee yet. Each joins the next one for which it is ready.
+    pub arrivals: MemberSet,
+    /// By admitted account, the number of settlements before its admission.
+    pub earlier_settlement_counts: BTreeMap<AccountId, u64>,
     /// The members that the next committee omits.
     pub departures: MemberSet,
     /// The f of the next committee, if a vote has changed it.
@@ -86,6 +96,11 @@ pub struct Tally {
 }
 
 impl Governance {
+    /// Returns the number of settlements before `account` existed. It has no statements for them.
+    pub fn get_earlier_settlement_count(&self, account: AccountId) -> u64 {
+        self.earlier_settlement_counts.get(&account).copied().unwrap_or(0)
+    }
+
     /// Returns the owner of `account`.
     pub fn get_owner(&self, account: AccountId) -> Owner {
         self.owners.get(&account).copied().unwrap_or_default()
@@ -121,6 +136,8 @@ impl Governance {
         }
         let current = membership.get_current_committee();
         let members = current.members().filter(|&member| !self.departures.contains(member));
+        let members =
+            members.chain(self.arrivals.iter().filter(|it| self.ready_heights.contains_key(it)));
         let fault_tolerance =
             self.next_fault_tolerance.map_or(current.fault_tolerance(), |count| count as usize);
         let next = Committee::new(&members.collect(), fault_tolerance)?;

@@ -30,6 +30,8 @@ pub enum Motion {
     Evict(AccountId),
     /// Sets f, which the size of the next committee bounds.
     SetFaultTolerance(u32),
+    /// Opens the account of the confirmed application with this digest, and adds it to the committee.
+    Admit(Digest),
 }
 
 /// What an owner asks for.

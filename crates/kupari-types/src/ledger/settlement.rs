@@ -79,7 +79,7 @@ impl SettledPair {
     /// Returns the [`Settlement::pairs`] of `member`, from each payer's next sequence number and totals.
     pub fn list_from_chains(chains: &[(u64, Totals)], member: AccountId) -> Vec<Self> {
         let create_pair = |counterparty: AccountId| {
-            let sent = chains[member.index()].1.get(counterparty);
+            let sent = chains.get(member.index()).map_or(0, |(_, totals)| totals.get(counterparty));
             let chain = chains.get(counterparty.index());
             let (next_sequence, received) = chain
                 .map_or((0, 0), |(next_sequence, totals)| (*next_sequence, totals.get(member)));
@@ -101,6 +101,11 @@ pub struct Settlement {
 }
 
 impl Settlement {
+    /// Returns the first sequence number of `payer` that is not settled. It may have been admitted later.
+    pub fn get_next_sequence(&self, payer: AccountId) -> u64 {
+        self.pairs.get(payer.index()).map_or(1, |pair| pair.next_sequence.max(1))
+    }
+
     /// Returns whether one chain can have both `earlier` and this settlement: no sum has decreased.
     pub fn may_follow(&self, earlier: &Self) -> bool {
         let list_sums = |settlement: &Self| {

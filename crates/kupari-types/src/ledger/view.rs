@@ -6,11 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::v7::ViewSuffix;
-use super::{
-    AccountStatus, AccountView, BlockId, Governance, Lineage, WalletTransfer, WriterRecord,
-};
+use super::{AccountStatus, AccountView, BlockId, Governance, Lineage, WalletTransfer};
 use crate::encoding::create_decode_error;
-use crate::{AccountId, Digest, Membership};
+use crate::{AccountId, Digest, MemberRecord, Membership};
 
 /// The other bits of their byte belong to [`ViewSuffix`].
 const HALTED_FLAG: u8 = 1;
@@ -109,28 +107,17 @@ pub struct BlockStamp {
 }
 
 impl LedgerView {
+    /// Iterates over the accounts that are closing or closed.
+    pub fn iter_closed_accounts(&self) -> impl Iterator<Item = AccountId> {
+        let accounts = (0..).map(AccountId).zip(&self.accounts);
+        accounts.filter(|(_, account)| account.status != AccountStatus::Active).map(|(id, _)| id)
+    }
+
     /// Returns the state before the first block.
     pub fn from_genesis(membership: &Membership) -> Self {
-        let accounts = membership.config.genesis().members.iter().map(|member| AccountView {
-            status: AccountStatus::Active,
-            is_slashed: false,
-            wallet: membership.config.genesis().get_opening_wallet(),
-            deposited: member.deposit_minor.into(),
-            released: 0,
-            withdrawn: 0,
-            settled: member.deposit_minor.into(),
-            settled_outflow: 0,
-            bond: member.bond_minor,
-            rewarded: 0,
-            accepted_index: 0,
-            accepted_outflow: 0,
-            settled_next_sequence: 1,
-            closing_height: None,
-            generation: 0,
-            seal: None,
-            reservation: None,
-            writer_record: WriterRecord::default(),
-        });
+        let founders =
+            membership.registry.accounts().take(membership.config.ledger_payee().index());
+        let accounts = founders.map(|founder| membership.create_opening_account(founder));
         Self {
             height: 0,
             time_ms: 0,
@@ -156,7 +143,19 @@ impl LedgerView {
     /// Returns the bond of `member` if that has returned to its wallet, and 0 otherwise.
     pub fn get_returned_bond(&self, membership: &Membership, member: AccountId) -> u64 {
         let is_returned = self.governance.roster.is_unbonded(member);
-        if is_returned { membership.config.genesis().members[member.index()].bond_minor } else { 0 }
+        if is_returned { membership.registry.get_record(member).bond_minor } else { 0 }
+    }
+
+    /// Returns this view with the accounts of all `admitted` members, which later blocks have opened. Their
+    /// wallets are empty. The ledger has not signed the result.
+    pub fn with_admitted(&self, admitted: &[MemberRecord]) -> Self {
+        let (mut view, roster) = (self.clone(), &self.governance.roster);
+        let Some(added @ [_, ..]) = admitted.get(roster.admitted().len()..) else { return view };
+        let placeholder = roster.admitted().is_empty().then_some(None);
+        let records = placeholder.into_iter().chain(added.iter().map(Some));
+        view.accounts.extend(records.map(|record| AccountView::from_record(record, 0)));
+        Arc::make_mut(&mut view.governance).roster = roster.with_admitted(admitted).into();
+        view
     }
 
     /// Returns the id of the block.

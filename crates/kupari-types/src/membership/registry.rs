@@ -4,41 +4,89 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crate::crypto::Verifier;
-use crate::{AccountId, Genesis};
+use crate::{AccountId, Genesis, MemberRecord};
 
 /// The name and the keys of every account, whether or not it endorses.
+///
+/// The founders have the first ids, and the next one is the payee of withdrawals. Once a member has been
+/// admitted after that, the payee of withdrawals is an account too, so that ids still index vectors. That
+/// *placeholder* has no key and no funds, and is closed.
 #[derive(Clone)]
-pub struct AccountRegistry {
-    names: Vec<String>,
+pub struct AccountRegistry(Arc<Accounts>);
+
+struct Accounts {
+    /// By id. The placeholder has none.
+    records: Vec<Option<MemberRecord>>,
     ids_by_name: HashMap<String, AccountId>,
-    verifier: Arc<dyn Verifier>,
+    founder_count: usize,
+    verifier: Box<dyn Verifier>,
 }
 
 impl AccountRegistry {
     pub(super) fn new(genesis: &Genesis, verifier: Box<dyn Verifier>) -> Self {
-        let names = Vec::from_iter(genesis.members.iter().map(|member| member.name.clone()));
-        let ids_by_name = names.iter().cloned().zip((0..).map(AccountId)).collect();
-        Self { names, ids_by_name, verifier: verifier.into() }
+        let records = genesis.members.iter().cloned().map(Some).collect();
+        Self::from_records(records, genesis.members.len(), verifier)
+    }
+
+    fn from_records(
+        records: Vec<Option<MemberRecord>>,
+        founder_count: usize,
+        verifier: Box<dyn Verifier>,
+    ) -> Self {
+        let accounts = records.iter().zip((0..).map(AccountId));
+        let ids_by_name =
+            accounts.filter_map(|(it, id)| Some((it.as_ref()?.name.clone(), id))).collect();
+        Self(Arc::new(Accounts { records, ids_by_name, founder_count, verifier }))
+    }
+
+    /// Returns this registry of the founders with the `admitted` members.
+    pub(super) fn with_admitted(&self, admitted: &[MemberRecord]) -> Self {
+        if admitted.is_empty() {
+            return self.clone();
+        }
+        let added = Vec::from_iter([None].into_iter().chain(admitted.iter().cloned().map(Some)));
+        let verifier = self.0.verifier.with_accounts(&added);
+        Self::from_records([&self.0.records[..], &added].concat(), self.0.founder_count, verifier)
     }
 
     /// Returns the verifier of the accounts' signatures.
     pub fn verifier(&self) -> &dyn Verifier {
-        self.verifier.as_ref()
+        self.0.verifier.as_ref()
     }
 
     /// Returns the number of accounts, which is the length of a vector that account ids index.
     pub fn account_count(&self) -> usize {
-        self.names.len()
+        self.0.records.len()
     }
 
-    /// Iterates over all accounts, in increasing order.
+    /// Returns the length of a vector that the ids of accounts and of the payee of withdrawals index.
+    pub fn payee_count(&self) -> usize {
+        self.account_count().max(self.0.founder_count + 1)
+    }
+
+    /// Iterates over all accounts, with the placeholder, in increasing order.
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
         (0..self.account_count() as u32).map(AccountId)
+    }
+
+    /// Iterates over the accounts of firms, in increasing order. These are the ones that users see.
+    pub fn iter_firms(&self) -> impl Iterator<Item = (AccountId, &MemberRecord)> {
+        self.accounts().filter_map(|account| Some((account, self.find_record(account)?)))
     }
 
     /// Returns whether `account` exists.
     pub fn contains(&self, account: AccountId) -> bool {
         account.index() < self.account_count()
+    }
+
+    /// Returns the keys and the opening funds of `account`, if it is a firm's.
+    pub fn find_record(&self, account: AccountId) -> Option<&MemberRecord> {
+        self.0.records.get(account.index())?.as_ref()
+    }
+
+    /// Returns the keys and the opening funds of `member`, which must be a firm's account.
+    pub fn get_record(&self, member: AccountId) -> &MemberRecord {
+        self.find_record(member).expect("the account is a firm's")
     }
 
     /// Returns whether `ids` are accounts, in strictly increasing order. That bounds the length of a
@@ -49,11 +97,11 @@ impl AccountRegistry {
 
     /// Returns the account with exactly this `name`.
     pub fn find_account(&self, name: &str) -> Option<AccountId> {
-        self.ids_by_name.get(name).copied()
+        self.0.ids_by_name.get(name).copied()
     }
 
     /// Returns the name of an account, or [`Genesis::LEDGER_NAME`] for the payee of withdrawals.
     pub fn get_name(&self, payee: AccountId) -> &str {
-        self.names.get(payee.index()).map_or(Genesis::LEDGER_NAME, String::as_str)
+        self.find_record(payee).map_or(Genesis::LEDGER_NAME, |record| &record.name)
     }
 }

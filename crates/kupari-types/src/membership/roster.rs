@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Committee;
 use crate::crypto::{Signature, Signer};
-use crate::{AccountId, Digest, Domain, MemberSet, NetworkConfig};
+use crate::{AccountId, Digest, Domain, MemberRecord, MemberSet, NetworkConfig};
 
 /// Numbers the periods between the starts and ends of handovers. Epoch 2c belongs to committee c,
 /// and the *joint* epoch 2c + 1 to both c and c + 1.
@@ -17,6 +17,8 @@ pub struct Roster {
     committees: Vec<Committee>,
     /// Whether the last of those handovers is under way.
     is_joint: bool,
+    /// The members that are not in the genesis file, in the order of their ids.
+    admitted: Vec<MemberRecord>,
     /// The accounts whose bonds the ledger has returned.
     unbonded: MemberSet,
     /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
@@ -51,6 +53,21 @@ impl Roster {
         self.is_joint = false;
     }
 
+    /// Returns the members that are not in the genesis file, in the order of their ids.
+    pub fn admitted(&self) -> &[MemberRecord] {
+        &self.admitted
+    }
+
+    /// Gives `member` the next id.
+    pub fn admit_member(&mut self, member: MemberRecord) {
+        self.admitted.push(member);
+    }
+
+    /// Returns this roster with the longer list of `admitted` members, and without a signature.
+    pub fn with_admitted(&self, admitted: &[MemberRecord]) -> Self {
+        Self { admitted: admitted.to_vec(), signature: None, ..self.clone() }
+    }
+
     /// Returns whether the ledger has returned the bond of `account`, whose key may then sign anything.
     pub fn is_unbonded(&self, account: AccountId) -> bool {
         self.unbonded.contains(account)
@@ -65,12 +82,15 @@ impl Roster {
     pub fn extends(&self, earlier: &Self) -> bool {
         self.epoch() >= earlier.epoch()
             && self.committees.starts_with(&earlier.committees)
+            && self.admitted.starts_with(&earlier.admitted)
             && earlier.unbonded.iter().all(|account| self.is_unbonded(account))
     }
 
-    /// Returns whether this roster has grown from `earlier`.
+    /// Returns whether this roster has grown from `earlier`, or adds the signature to it.
     pub fn is_later_than(&self, earlier: &Self) -> bool {
-        self != earlier && self.extends(earlier)
+        self != earlier
+            && self.extends(earlier)
+            && !(self.signature.is_none() && earlier.extends(self))
     }
 
     /// Signs the roster with the ledger's key.

@@ -10,6 +10,10 @@ use crate::fixture::create_network;
 struct RejectingVerifier;
 
 impl Verifier for RejectingVerifier {
+    fn with_accounts(&self, _: &[Option<kupari_types::MemberRecord>]) -> Box<dyn Verifier> {
+        Box::new(Self)
+    }
+
     fn verify_signatures(&self, _: &[(AccountId, Digest, Signature)]) -> bool {
         false
     }

@@ -127,11 +127,12 @@ async fn challenge_from_state(
     setup: &Setup,
     state: &MemberState,
 ) -> Result<Report> {
+    let (membership, state) = &session.extend_state(setup, state).await?;
     let (_, heads) = session.get_view_and_heads().await?;
     let found_proofs = heads.iter_conflicts(state).map(|(_, proof)| proof);
     let proofs = state.iter_evidence().cloned().chain(found_proofs).collect();
     // The proofs go first: they start closings, whose seals then get the locks.
-    let report = submit_proofs(session, &setup.membership, proofs).await?;
+    let report = submit_proofs(session, membership, proofs).await?;
     Ok(Report { settlement: Some(settle_state(session, setup, state).await?), ..report })
 }
 

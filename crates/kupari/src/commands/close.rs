@@ -63,9 +63,10 @@ pub(super) async fn submit_stored_cut(
 /// Submits the node's checkpoint, so that the seal keeps those payments even if no node reaches the
 /// ledger within the closing window.
 async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup, state: &MemberState) -> Result<()> {
+    let (membership, state) = &session.extend_state(setup, state).await?;
     let (view, heads) = session.get_view_and_heads().await?;
-    let payers = heads.find_unsettleable_payers(&setup.membership, state, &view)?;
-    if let Some(checkpoint) = create_checkpoint(&setup.membership, state, &view, &payers) {
+    let payers = heads.find_unsettleable_payers(membership, state, &view)?;
+    if let Some(checkpoint) = create_checkpoint(membership, state, &view, &payers) {
         session.execute_transaction(&checkpoint).await?;
     }
     let account = view.get_account(setup.member);

@@ -76,6 +76,8 @@ enum Action {
         #[arg(long, default_value = "10s", value_parser = parse_duration)]
         delay: Duration,
     },
+    /// Admit the next member, start its nodes, and wait until it pays and endorses.
+    AddMember,
     /// Have a member leave, and wait until it is out of the committee. Its nodes keep running.
     RemoveMember {
         /// The index of the member.
@@ -181,7 +183,7 @@ struct NetworkArgs {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let directory = args.directory.context("--directory is required")?;
-    let devnet = match &args.action {
+    let mut devnet = match &args.action {
         Action::Up(network) | Action::Create(network) => network.create_or_open(&directory)?,
         _ => Devnet::open(&directory, create_launcher()?)?,
     };
@@ -208,6 +210,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Wipe(nodes) => nodes.apply_action(&devnet, Devnet::wipe, Devnet::wipe_role)?,
         Action::Partition { sides } => {
             devnet.partition(&sides.iter().map(|side| side.0.clone()).collect::<Vec<_>>())?;
+        }
+        Action::AddMember => {
+            devnet = devnet.add_member().await?;
+            eprintln!("added {}", devnet.get_name(devnet.member_count() as u16 - 1));
         }
         &Action::RemoveMember { member, evict } => devnet.remove_member(member, evict).await?,
         Action::Heal => devnet.heal()?,

@@ -135,9 +135,14 @@ async fn credit_wallet(args: &CreditArgs) -> Result<()> {
         "key file {} is not that of the issuer in {genesis_name}",
         args.key_file.display()
     );
-    let member = (membership.registry.find_account(&args.member))
-        .with_context(|| format!("member {:?} is not in {genesis_name}", args.member))?;
-    let session = LedgerSession::for_key_holder(&args.transfer.ledger, membership, &keys)?;
+    let session = LedgerSession::for_key_holder(&args.transfer.ledger, membership.clone(), &keys)?;
+    let member = match membership.registry.find_account(&args.member) {
+        Some(founder) => founder,
+        None => (session.get_membership(&membership).await?.registry.find_account(&args.member))
+            .with_context(|| {
+                format!("member {:?} is not in {genesis_name}, and was not admitted", args.member)
+            })?,
+    };
     args.transfer.execute_transfer(&session, "credit", async || "in the wallet", Some(member)).await
 }
 

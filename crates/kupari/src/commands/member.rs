@@ -1,5 +1,6 @@
 //! `kupari member`.
 
+mod admission;
 mod request_file;
 mod status;
 
@@ -7,12 +8,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use kupari_files::read_key_file;
+use kupari_files::{Address, read_key_file};
 use kupari_node::Setup;
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{
-    MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest, Transaction,
+    Governance, MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest,
+    Transaction,
 };
 
 use self::request_file::{RequestFile, describe_request};
@@ -22,6 +24,30 @@ use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, load_membersh
 pub enum Args {
     /// Print the committee, the open votes, and what a change of the committee waits for.
     Status {
+        #[command(flatten)]
+        member: MemberArgs,
+        #[command(flatten)]
+        ledger: LedgerArgs,
+    },
+    /// Write a firm's application to join. Needs no network.
+    Apply(admission::ApplyArgs),
+    /// As the issuer, confirm that an applicant has paid in its deposit and its bond.
+    Confirm(admission::ConfirmArgs),
+    /// Vote to admit firms whose applications the issuer has confirmed.
+    Approve {
+        /// The name or the digest of each application.
+        #[arg(required = true, value_name = "APPLICATION", num_args = 1..=MAX_MOTION_COUNT)]
+        applications: Vec<String>,
+        #[command(flatten)]
+        owner: OwnerArgs,
+    },
+    /// As an admitted firm, fetch what its nodes need to start.
+    Join(admission::JoinArgs),
+    /// Publish new peer addresses of the member's nodes. Every other node then uses them.
+    SetAddresses {
+        /// One per node, in replica order.
+        #[arg(required = true, value_name = "HOST:PORT")]
+        addresses: Vec<Address>,
         #[command(flatten)]
         member: MemberArgs,
         #[command(flatten)]
@@ -116,12 +142,28 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Status { member, ledger } => {
             status::print_status(&member.load_setup()?, &ledger).await
         }
+        Args::Apply(args) => admission::write_application(args),
+        Args::Confirm(args) => admission::confirm_application(args).await,
+        Args::Join(args) => admission::join_network(args).await,
+        Args::SetAddresses { addresses, member, ledger } => {
+            admission::publish_addresses(&member.load_setup()?, &ledger, &addresses).await
+        }
+        Args::Approve { applications, owner } => {
+            let create_action = |membership: &Membership, governance: &Governance| {
+                let open =
+                    governance.applications.iter().map(|(digest, (terms, _))| (digest, terms));
+                let motions =
+                    applications.iter().map(|it| admission::find_admission(open.clone(), it));
+                Ok(create_vote(membership, motions.collect::<Result<_>>()?))
+            };
+            owner.send_request(create_action).await
+        }
         Args::Leave { yes, owner } => {
             ensure!(yes, "leaving cannot be undone; pass --yes to confirm");
-            owner.send_request(|_| Ok(OwnerAction::Leave)).await
+            owner.send_request(|_, _| Ok(OwnerAction::Leave)).await
         }
         Args::Evict { names, owner } => {
-            let create_action = |membership: &Membership| {
+            let create_action = |membership: &Membership, _: &Governance| {
                 let find_motion = |name: &String| {
                     let member = membership.registry.find_account(name);
                     member.map(Motion::Evict).with_context(|| format!("{name:?} is not a member"))
@@ -132,15 +174,15 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Args::SetFaultTolerance { count, owner } => {
             owner
-                .send_request(|it| Ok(create_vote(it, vec![Motion::SetFaultTolerance(count)])))
+                .send_request(|it, _| Ok(create_vote(it, vec![Motion::SetFaultTolerance(count)])))
                 .await
         }
         Args::SetOwnerKey { key, owner } => {
-            owner.send_request(|_| Ok(OwnerAction::SetOwnerKey(key))).await
+            owner.send_request(|_, _| Ok(OwnerAction::SetOwnerKey(key))).await
         }
         Args::Dissolve { yes, owner } => {
             ensure!(yes, "dissolving the network cannot be undone; pass --yes to confirm");
-            owner.send_request(|_| Ok(OwnerAction::Dissolve)).await
+            owner.send_request(|_, _| Ok(OwnerAction::Dissolve)).await
         }
         Args::Sign { request_file, genesis, owner_key, yes } => {
             let (mut file, membership) =
@@ -166,14 +208,18 @@ impl OwnerArgs {
     /// Executes or writes the account's next request, whose action depends on the present membership.
     async fn send_request(
         &self,
-        create_action: impl FnOnce(&Membership) -> Result<OwnerAction>,
+        create_action: impl FnOnce(&Membership, &Governance) -> Result<OwnerAction>,
     ) -> Result<()> {
         let setup = self.member.load_setup()?;
         let session = LedgerSession::for_member(&self.ledger, &setup)?;
         let view = session.get_view().await?;
         let membership = setup.membership.with_roster(&view.governance.roster);
-        let request =
-            OwnerRequest::new(&membership, &view, setup.member, create_action(&membership)?);
+        let request = OwnerRequest::new(
+            &membership,
+            &view,
+            setup.member,
+            create_action(&membership, &view.governance)?,
+        );
         if let Some(path) = &self.output {
             return RequestFile::new(&membership, request).write_new(path);
         }

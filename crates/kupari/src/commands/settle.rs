@@ -107,7 +107,7 @@ pub async fn settle_state(
     setup: &Setup,
     state: &MemberState,
 ) -> Result<Settlement> {
-    let membership = &setup.membership;
+    let (membership, state) = &session.extend_state(setup, state).await?;
     let (view, unsettleable_payers) = submit_state(session, membership, state).await?;
     ensure!(!view.is_halted, SettlementStall::Halted);
     if let Some(stall) = SettlementStall::from_unsettleable_payers(membership, &unsettleable_payers)

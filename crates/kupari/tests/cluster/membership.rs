@@ -1,4 +1,4 @@
-//! Members leave, are voted out and dissolve the network, while the others pay.
+//! Members join, leave, are voted out and dissolve the network, while the others pay.
 
 use std::time::Duration;
 
@@ -145,4 +145,146 @@ async fn last_member_dissolves_a_network_without_a_quorum() {
         let account = wait_for_bond(&cluster, member).await;
         assert_eq!(account.wallet_minor, opening_wallet + u128::from(balance) + BOND);
     }
+}
+
+/// Stops the devnet in a directory when dropped, because a [`Cluster`] knows only its founders' nodes.
+struct DevnetGuard<'a>(&'a str);
+
+impl Drop for DevnetGuard<'_> {
+    fn drop(&mut self) {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kupari"));
+        command.args(["devnet", "down", "--directory", self.0]).output().ok();
+    }
+}
+
+#[tokio::test]
+async fn added_members_pay_endorse_and_settle_without_a_restart_of_the_others() {
+    let cluster = start_cluster(4, Duration::from_secs(60)).await;
+    let directory = cluster.directory().to_str().unwrap();
+    let (founders, _guard) = (cluster.list_nodes(), DevnetGuard(directory));
+    let list_pids =
+        || Vec::from_iter(founders.iter().map(|&node| cluster.get_process(node).get_pid()));
+    let pids = list_pids();
+    run_under_load(&cluster, &[0, 1, 2], async || {
+        for _ in 0..2 {
+            expect_success(run_kupari(["devnet", "add-member", "--directory", directory]).await);
+        }
+    })
+    .await;
+    assert_eq!(list_pids(), pids);
+
+    // Four of six are a quorum only with both new members.
+    [2, 3].into_iter().for_each(|member| cluster.kill(&cluster.list_member_nodes(member)).unwrap());
+    for (payer, command) in [
+        (0, "pay --payee member-5 --amount 3.00 --id to-new"),
+        (5, "pay --payee member-4 --amount 2.00 --id between-new"),
+        (4, "pay --payee member-3 --amount 0.50 --id to-offline"),
+        (4, "withdraw --amount 1.00 --id withdrawal"),
+    ] {
+        expect_success(cluster.run_as_member(payer, command).await);
+    }
+    let expected = [(3, DEPOSIT + 50), (4, DEPOSIT + 50), (5, DEPOSIT + 100)];
+    wait_until("the payments have settled", async || {
+        let accounts = cluster.ledger().get_accounts().await.unwrap().data;
+        assert_eq!((accounts.len(), accounts[4].name.as_str()), (6, "member-4"));
+        expected
+            .iter()
+            .all(|&(index, balance)| accounts[index].settled_minor == balance.into())
+            .then_some(())
+    })
+    .await;
+
+    for command in ["down", "up"] {
+        expect_success(run_kupari(["devnet", command, "--directory", directory]).await);
+    }
+    let command = format!("statement --day {}", jiff::Timestamp::now().strftime("%F"));
+    wait_until("the payment is in a statement of each party", async || {
+        let mut texts = Vec::new();
+        for member in [3, 4] {
+            let output = cluster.run_as_member(member, &command).await;
+            texts.push(String::from_utf8(output.stdout).unwrap());
+        }
+        texts.iter().all(|text| text.contains("to-offline")).then_some(())
+    })
+    .await;
+    let payments = expect_success(cluster.run_as_member(5, "payments --json").await);
+    assert!(payments.contains("to-new") && payments.contains("between-new"), "{payments}");
+}
+
+#[tokio::test]
+async fn firm_applies_and_joins_by_the_manual_and_its_new_address_spreads() {
+    let cluster = Cluster::start(4).await;
+    let directory = cluster.directory().join("acme");
+    std::fs::create_dir(&directory).unwrap();
+    for name in ["genesis.json", "addresses.json"] {
+        std::fs::copy(cluster.directory().join(name), directory.join(name)).unwrap();
+    }
+    let ports = Vec::from_iter(kupari_devnet::allocate_ports(&directory, 3).unwrap());
+    let create_command = |arguments: &str| {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).current_dir(&directory).kill_on_drop(true);
+        command
+    };
+    let run_command = async |arguments: &str| create_command(arguments).output().await.unwrap();
+    let ledger = format!("--genesis genesis.json --ledger-url {}", cluster.ledger_url());
+    expect_success(run_command("keys generate --key-file node.key").await);
+    let apply = format!(
+        "member apply --genesis genesis.json --member acme --key-file node.key --address 127.0.0.1:{} --deposit 500 --output acme.json --bond",
+        ports[0]
+    );
+    assert!(expect_failure(run_command(&format!("{apply} 1")).await).contains("bond"));
+    expect_success(run_command(&format!("{apply} {BOND}")).await);
+    assert!(
+        expect_failure(cluster.run_as_member(0, "member approve acme").await)
+            .contains("no open application")
+    );
+    expect_success(
+        run_command(&format!(
+            "member confirm acme.json {ledger} --key-file ../ledger/ledger.key --yes"
+        ))
+        .await,
+    );
+    let join = format!("member join {ledger} --key-file node.key --address-book addresses.json");
+    for member in 0..3 {
+        assert!(expect_failure(run_command(&join).await).contains("not admitted"));
+        expect_success(cluster.run_as_member(member, "member approve acme").await);
+    }
+    expect_success(run_command(&join).await);
+
+    let start_node = |peer_port: u16| {
+        let config = format!(
+            "genesis_file = 'genesis.json'\naddress_book_file = 'addresses.json'\nmember = 'acme'\nreplica = 0\n\
+             key_file = 'node.key'\ndata_directory = 'data'\npeer_listen_address = '127.0.0.1:{peer_port}'\n\
+             ledger_url = '{}'\n[api]\nlisten_address = '127.0.0.1:{}'\n",
+            cluster.ledger_url(),
+            ports[2]
+        );
+        std::fs::write(directory.join("node.toml"), config).unwrap();
+        let log = std::fs::File::options()
+            .create(true)
+            .append(true)
+            .open(directory.join("node.log"))
+            .unwrap();
+        create_command("node run --config node.toml").stderr(log).spawn().unwrap()
+    };
+    let mut node = start_node(ports[0]);
+    wait_until("acme is in the committee", async || {
+        (cluster.fetch_membership().await.unwrap().1.committee.member_count() == 5).then_some(())
+    })
+    .await;
+    node.kill().await.unwrap();
+
+    // Only a node that has the new record dials this port.
+    let listener = tokio::net::TcpListener::bind(("127.0.0.1", ports[1])).await.unwrap();
+    expect_success(
+        run_command(&format!("member set-addresses 127.0.0.1:{} --config node.toml", ports[1]))
+            .await,
+    );
+    drop(tokio::time::timeout(TIMEOUT, listener.accept()).await.unwrap());
+    drop(listener);
+    let _node = start_node(ports[1]);
+    cluster.kill(&cluster.list_member_nodes(3)).unwrap();
+    expect_success(
+        cluster.run_as_member(0, "pay --payee acme --amount 1.00 --id needs-acme").await,
+    );
 }

@@ -122,7 +122,7 @@ impl Filter {
     ) -> io::Result<Vec<u64>> {
         let summary = &segment.summary;
         let has_status = |(payer, sequences): &(AccountId, Range<u64>)| {
-            let settled_end = settled_next_sequences[payer.index()];
+            let settled_end = settled_next_sequences.get(payer.index()).copied().unwrap_or(1);
             match self.status {
                 Some(PaymentStatus::Settled) => sequences.start < settled_end,
                 _ => sequences.end > settled_end,

@@ -27,9 +27,8 @@ impl PairCipher {
         local: AccountId,
         remote: AccountId,
     ) -> Self {
-        let shared_secret = keys.compute_shared_secret(
-            &membership.config.genesis().members[remote.index()].signing_key,
-        );
+        let shared_secret =
+            keys.compute_shared_secret(&membership.registry.get_record(remote).signing_key);
         let secret =
             Salt::new(HKDF_SHA256, &membership.config.network_id().0).extract(&shared_secret);
         Self { local, remote, secret }

@@ -14,6 +14,7 @@ impl Fixture {
         let membership = self.network.membership.clone();
         let policy = Mutex::new(Policy::new(&membership));
         policy.lock().unwrap().is_leading = true;
+        let membership = kupari_types::LatestMembership::new(membership);
         Handshaker { membership, local, replica_count: 3, tls, policy }
     }
 

@@ -48,7 +48,7 @@ pub(super) fn verify_task(
         && shards.len() <= get_max_shards_per_relay(&plan)
         && task.shards.is_sorted_by(|left, right| left.proof.leaf_index < right.proof.leaf_index)
         && shards.iter().all(|shard| shard.matches_layout(layout));
-    is_valid.then_some(shards).ok_or(InvalidData("relay task does not match its notice"))
+    is_valid.then_some(shards).ok_or(InvalidData::WRONG_RELAY_TASK)
 }
 
 /// Sends the shards of `task`, and its signed notice if it has one, to its recipients.

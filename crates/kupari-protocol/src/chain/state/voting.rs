@@ -50,7 +50,7 @@ impl MemberState {
 
     /// Returns the highest header of `payer` among the locks and the head, unless that is a seal.
     pub(crate) fn find_latest_header(&self, payer: AccountId) -> Option<SignedHeader> {
-        match self.chain.locks[payer.index()].batches.last() {
+        match self.chain.locks.get(payer.index())?.batches.last() {
             Some(lock) => Some(lock.signed().clone()),
             None => self
                 .chain

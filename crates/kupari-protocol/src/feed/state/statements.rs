@@ -58,9 +58,9 @@ impl Statements {
     /// 0.1.0 has reported them as settled.
     pub fn get_settled_next_sequence(&self, payer: AccountId) -> u64 {
         match self.get_settlement_after_view() {
-            Some(latest) => latest.pairs[payer.index()].next_sequence,
+            Some(latest) => latest.get_next_sequence(payer),
             None if self.is_latest_lost() && !self.settled_view.is_migrated() => {
-                self.latest.as_ref().map_or(1, |latest| latest.pairs[payer.index()].next_sequence)
+                self.latest.as_ref().map_or(1, |latest| latest.get_next_sequence(payer))
             }
             None => self.settled_view.get_account(payer).settled_next_sequence,
         }
@@ -132,10 +132,13 @@ impl MemberState {
         reports_gaps: bool,
         history: &mut HistorySink<'_>,
     ) {
+        let earlier_count = self.chain.ledger.governance.get_earlier_settlement_count(self.member);
         for closing in settlements.iter().cloned() {
             let mut revision = self.get_statement_revision(closing.block.height);
-            let (first_number, number) =
-                (self.feed.statements.get_latest_number() + 1, closing.block.number);
+            let (first_number, number) = (
+                self.feed.statements.get_latest_number().max(earlier_count) + 1,
+                closing.block.number,
+            );
             // Before a rollback, clients may have read separate statements for these numbers. The discard
             // removes all later ones too, so every id from here on depends on the numbers.
             let has_gap = reports_gaps && first_number < number;

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use kupari_files::EncodedRoster;
 use kupari_types::crypto::Signature;
-use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{Motion, OwnerAction, OwnerRequest};
-use kupari_types::{AccountId, Digest, Membership, Roster};
+use kupari_types::{AccountId, Digest, Membership};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -17,13 +17,13 @@ pub(super) struct RequestFile {
     pub request: OwnerRequest,
     pub signature: Option<Signature>,
     /// The ledger's signed roster, from which the signer learns the names of the accounts.
-    #[serde(with = "hex")]
-    roster: Vec<u8>,
+    roster: EncodedRoster,
 }
 
 impl RequestFile {
     pub fn new(membership: &Membership, request: OwnerRequest) -> Self {
-        let (network_id, roster) = (*membership.config.network_id(), encode(membership.roster()));
+        let (network_id, roster) =
+            (*membership.config.network_id(), EncodedRoster::new(membership));
         Self { network_id, request, signature: None, roster }
     }
 
@@ -31,10 +31,8 @@ impl RequestFile {
     pub fn read(path: &Path, genesis: &Arc<Membership>) -> Result<(Self, Arc<Membership>)> {
         let (file, name) = (kupari_files::read_json::<Self>(path)?, path.display());
         ensure!(file.network_id == *genesis.config.network_id(), "{name} is for another network");
-        let roster = decode::<Roster>(&file.roster).ok();
-        let roster = roster.filter(|it| *it == Roster::default() || it.verify(&genesis.config));
-        let roster = roster.with_context(|| format!("the roster in {name} is not the ledger's"))?;
-        Ok((file, genesis.with_roster(&roster.into())))
+        let membership = file.roster.extend_membership(genesis);
+        Ok((file, membership.with_context(|| format!("the roster in {name} is not the ledger's"))?))
     }
 
     pub fn write_new(&self, path: &Path) -> Result<()> {
@@ -68,6 +66,7 @@ pub(super) fn describe_request(membership: &Membership, request: &OwnerRequest) 
 pub(super) fn describe_motion(membership: &Membership, motion: Motion) -> String {
     match motion {
         Motion::Evict(member) => format!("evict {}", format_name(membership, member)),
+        Motion::Admit(digest) => format!("admit application {digest}"),
         Motion::SetFaultTolerance(count) => format!("tolerate {count} Byzantine members"),
     }
 }

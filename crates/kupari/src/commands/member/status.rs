@@ -6,6 +6,7 @@ use kupari_types::ledger::LedgerView;
 use kupari_types::{AccountId, Committee, Epoch, Membership};
 use serde::Serialize;
 
+use super::admission::describe_terms;
 use super::request_file::describe_motion;
 use crate::ledger_session::{LedgerArgs, LedgerSession};
 
@@ -17,6 +18,9 @@ struct Status {
     /// The committee of the handover that runs or waits.
     next_committee: Option<CommitteeStatus>,
     waiting_on: Option<String>,
+    /// The admitted members that are not in a committee yet.
+    arrivals: Vec<String>,
+    applications: Vec<String>,
     votes: Vec<VoteStatus>,
     /// Absent while it is the node key.
     owner_key: Option<String>,
@@ -49,6 +53,11 @@ pub(super) async fn print_status(setup: &Setup, ledger: &LedgerArgs) -> Result<(
     print_committee("committee", &status.committee);
     status.next_committee.iter().for_each(|next| print_committee("next committee", next));
     status.waiting_on.iter().for_each(|reason| println!("the handover waits for {reason}"));
+    status
+        .arrivals
+        .iter()
+        .for_each(|name| println!("{name} joins the committee once its nodes are ready"));
+    status.applications.iter().for_each(|terms| println!("{terms}"));
     for VoteStatus { motion, voters } in &status.votes {
         let (count, needed) = (voters.len(), status.committee.quorum_size);
         println!("vote to {motion}: {count} of {needed} ({})", voters.join(", "));
@@ -114,6 +123,12 @@ fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId)
         committee: describe_committee(current),
         next_committee: next.as_ref().map(describe_committee),
         waiting_on,
+        arrivals: list_names(&mut governance.arrivals.iter()),
+        applications: governance
+            .applications
+            .values()
+            .map(|(terms, _)| describe_terms(membership, terms))
+            .collect(),
         votes: votes.collect(),
         owner_key: governance.get_owner(member).key.map(|key| hex::encode(key.0)),
         is_bond_returned: governance.roster.is_unbonded(member),

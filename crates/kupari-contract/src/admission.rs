@@ -1,0 +1,76 @@
+//! Applications to join, their admission, and the members' peer addresses.
+
+use kupari_types::ledger::{AddressRecord, Application, ApplicationTerms, MAX_APPLICATION_COUNT};
+use kupari_types::{AccountId, Digest};
+
+use crate::account::Account;
+use crate::contract::compute_closing_height;
+use crate::{Contract, ExecutionError};
+
+impl Contract {
+    /// Opens `application` to votes for one closing window. The issuer has confirmed that it holds the
+    /// deposit and the bond. Returns whether the application is new.
+    pub(crate) fn add_application(
+        &mut self,
+        application: &Application,
+    ) -> Result<bool, ExecutionError> {
+        let (terms, governance) = (&application.terms, &mut self.state.governance);
+        let digest = terms.compute_digest(&self.membership);
+        if governance.applications.contains_key(&digest)
+            || governance.roster.admitted().contains(&terms.member)
+        {
+            return Ok(false);
+        }
+        if governance.is_dissolved || governance.applications.len() >= MAX_APPLICATION_COUNT {
+            return Err(ExecutionError::ApplicationsClosed);
+        }
+        application.verify(&self.membership)?;
+        let expiry_height = compute_closing_height(&self.membership, self.state.height);
+        governance.applications.insert(digest, (terms.clone(), expiry_height));
+        Ok(true)
+    }
+
+    /// Opens the account of the application with `digest`. It joins the next committee once it is ready.
+    pub(crate) fn admit_member(&mut self, digest: &Digest) {
+        let Some((terms, _)) = self.state.governance.applications.remove(digest) else { return };
+        let ApplicationTerms { member, owner_key, addresses } = terms;
+        // Another application may have taken the name or a key since.
+        if self.state.governance.is_dissolved
+            || self.membership.validate_new_member(&member).is_err()
+        {
+            return;
+        }
+        self.update_roster(|roster| roster.admit_member(member));
+        let (membership, state) = (&self.membership, &mut self.state);
+        let new_accounts = membership.registry.accounts().skip(state.accounts.len());
+        let new_views =
+            Vec::from_iter(new_accounts.map(|it| membership.create_opening_account(it)));
+        state.accounts.extend(new_views.iter().map(Account::from_view));
+        state.accepted.add_accounts(state.accounts.len(), membership.config.network_id());
+        let (account, governance) =
+            (AccountId(state.accounts.len() as u32 - 1), &mut state.governance);
+        governance.arrivals.insert(account);
+        governance.earlier_settlement_counts.insert(account, state.settlements.count);
+        governance.addresses.insert(account, AddressRecord { serial: 0, addresses });
+        governance.owners.entry(account).or_default().key = owner_key;
+    }
+
+    /// Keeps the `record` of `sender`, if it has the next serial number.
+    pub(crate) fn set_addresses(
+        &mut self,
+        sender: AccountId,
+        record: &AddressRecord,
+    ) -> Result<bool, ExecutionError> {
+        let addresses = &mut self.state.governance.addresses;
+        let stored = addresses.get(&sender);
+        let expected = stored.map_or(1, |stored| stored.serial + 1);
+        if stored == Some(record) {
+            return Ok(false);
+        }
+        if record.serial != expected {
+            return Err(ExecutionError::WrongSerial { found: record.serial, expected });
+        }
+        addresses.insert(sender, record.clone());
+        Ok(true)
+    }
+}
