@@ -41,6 +41,21 @@ Scripted admissions passed, on real processes too. Random faults then found that
 They also found that a node stopped settling until its log had committed the new account.
 In a joint epoch, one invalid share could also keep an aggregator splitting an empty group of shares for ever, because it compared their count with one committee's quorum.
 
-## Open
+## A rollback that was not false
 
-Seed 652 of `promises_hold_across_admissions_under_random_faults` (`KUPARI_EPOCH_SEEDS=60`) has failed: an admitted pair reported a rollback although it had lost no write. The cause is unknown.
+One of 60 seeds reported a rollback of an admitted pair that had lost no write. We suspected the admission, and the product. Neither was the cause.
+The pair's leader had sent a takeover to the ledger, and lost its disk 20 ms later. The record named that node as the sole writer, so its sibling could not know that nothing was written, and rightly reported a rollback.
+The simulator had allowed the disk loss because it observed only the swap transaction of the founders' committee. It now observes both, and that seed passes at the commit where it failed.
+
+## The review
+
+Admission had relaxed three of the simulator's checks. Each now derives its exception without the product's help:
+
+| Check | As relaxed | Now |
+|---|---|---|
+| A sole writer has a witnessed claim | Any record on the ledger counted, even the pair's own swap. | A quorum of one of the committees so far has stored the record. |
+| A payee is valid | Any admitted payee could be refused, at any time. | Only if no node had committed the account when the call was sent. |
+| A member's first statement | Its number came from the view, which the product computes. | It follows the settlements that lack the account. |
+
+The second led to a wrong answer: a follower that lagged gave the permanent `unknown_payee` for a payment that its leader had accepted. It now asks the leader for the number of accounts first.
+A message for another number of accounts was never a reason for a ban once an application existed. It is now excused for 10 s per connection.

@@ -54,9 +54,6 @@ use crate::{Effect, migration};
 use certificates::CertificateQueue;
 use jobs::JobQueue;
 
-/// Covers the delivery of a roster to a member, and the commit of its new accounts.
-const ADMISSION_GRACE_MS: u64 = 10_000;
-
 pub(crate) struct Leader {
     term: Term,
     step: Step,
@@ -197,7 +194,7 @@ impl Leader {
 
     /// Bans nobody until the other members have had time to learn of a new account.
     pub fn postpone_bans(&mut self) {
-        self.step.peers.bans_start_ms = self.step.now_ms() + ADMISSION_GRACE_MS;
+        self.step.peers.bans_start_ms = self.step.now_ms() + crate::step::peers::ADMISSION_GRACE_MS;
     }
 
     pub fn set_unsettleable_payers(&mut self, payers: &MemberSet) {

@@ -51,6 +51,8 @@ pub(crate) struct Call {
     pub sent_ms: u64,
     /// The member's rollbacks before `sent_ms`.
     rollback_count: u32,
+    /// The accounts that one of the member's nodes had committed by then.
+    account_count: usize,
     /// The restart events that the client had read by then.
     restart_count: usize,
     kind: CallKind,
@@ -350,7 +352,11 @@ impl Simulation {
     ) {
         let hosts: Vec<_> =
             self.groups[group].hosts.sample(&mut self.rng, node_count).copied().collect();
+        let processes = self.groups[group].hosts.iter().flat_map(|&it| &self.hosts[it].process);
+        let account_counts =
+            processes.map(|it| it.node.get_committed_state().cut().account_count());
         let call = Call {
+            account_count: account_counts.max().unwrap_or(0),
             sent_ms: self.queue.now_ms(),
             rollback_count: self.checker.get_rollback_count(self.groups[group].member),
             restart_count: self.groups[group].client.consumer.get_restart_count(),

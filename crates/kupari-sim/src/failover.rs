@@ -71,7 +71,10 @@ impl Simulation {
     /// Notes the records among the `effects` of `host`, and removes their signatures from `key_uses`.
     pub fn observe_claims(&mut self, host: HostId, effects: &[Effect], key_uses: &mut Vec<KeyUse>) {
         for effect in effects {
-            if let Effect::SubmitTransaction(Transaction::SwapWriterRecord { record, .. }) = effect
+            if let Effect::SubmitTransaction(
+                Transaction::SwapWriterRecord { record, .. }
+                | Transaction::SwapWitnessedRecord { record, .. },
+            ) = effect
             {
                 self.report.increment("record submitted to the ledger");
                 self.observe_record(host, *record);
@@ -102,7 +105,7 @@ impl Simulation {
         }
     }
 
-    /// Returns whether q - 1 other members may have stored a record of the ballot in which `host`
+    /// Returns whether the rest of a quorum of some committee may have stored a record of the ballot in which `host`
     /// writes, or a later one. Only intact members can show that they have not.
     pub fn has_witnessed_claim(&self, host: HostId) -> bool {
         let (member, log) = (self.hosts[host].member, &self.hosts[host].disk.durable.log);
@@ -115,15 +118,15 @@ impl Simulation {
                 || record.is_some_and(|record| record.ballot >= ballot)
         };
         let witnesses = self.membership.registry.accounts().filter(|&witness| {
-            witness != member
-                && (!self.checker.is_intact(witness)
-                    || self.groups[witness.index()].hosts.iter().any(has_record))
+            witness == member
+                || !self.checker.is_intact(witness)
+                || self.groups[witness.index()].hosts.iter().any(has_record)
         });
         // The reports of a handover carry the claims that an earlier committee has witnessed.
-        let carried = self.ledger.view().get_account(member).writer_record;
-        let is_carried = self.membership.get_committee_version() > 0 && carried.ballot >= ballot;
+        let (witnesses, epochs) = (witnesses.collect(), 0..=self.membership.epoch());
+        let mut committees = epochs.filter_map(|epoch| self.membership.find_committees(epoch));
         self.hosts[host].proposed_record.ballot >= ballot
-            && (is_carried || witnesses.count() + 1 >= self.membership.committee.quorum_size())
+            && committees.any(|[committee, _]| committee.has_quorum(&witnesses))
     }
 
     /// Returns whether the sibling of `host` has been a voter since the latest claim of `host`.

@@ -202,7 +202,8 @@ impl Simulation {
                 self.schedule_repair(Repair::ReconnectLedger(host));
                 "fault: ledger link"
             }
-            FaultKind::Deposit => {
+            // An admitted member's wallet is empty until the issuer's credit executes.
+            FaultKind::Deposit if self.ledger.view().get_account(member).wallet > 0 => {
                 let amount = self.rng.random_range(1..50) * AMOUNT_UNIT;
                 let id = Digest(self.rng.random());
                 self.submit_as_member(member, Transaction::Deposit { id, amount });

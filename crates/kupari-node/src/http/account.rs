@@ -107,6 +107,15 @@ async fn replace_alert(
     }
 }
 
+/// Returns a retryable error if the member knows more than `account_count` accounts. This node must then
+/// not call a payee unknown, because another one may have accepted the payment.
+pub(super) async fn confirm_account_count(api: &Api, account_count: usize) -> Result<(), ApiError> {
+    if fetch_balance(api).await?.account_count as usize > account_count {
+        return Err(RequestError::NotReady("the latest list of members".to_owned()).into());
+    }
+    Ok(())
+}
+
 async fn fetch_balance(api: &Api) -> Result<core::Balance, ApiError> {
     expect_balance(api.call(Request::Account(AccountRequest::GetBalance)).await?)
 }

@@ -20,7 +20,7 @@ use kupari_types::{AccountId, Genesis, Membership, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::account::call_for_acknowledgement;
+use super::account::{call_for_acknowledgement, confirm_account_count};
 use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
 use super::checks::parse_check_version;
@@ -99,7 +99,12 @@ pub(super) async fn submit_payment(
     let mut payment: NewPayment = parse_object(&body)?;
     authorize_payee(&caller, &payment.payee)?;
     let quoted_key = apply_idempotency_key(&api, &mut payment, &headers).await?;
-    let (payment, WaitMs(wait_ms)) = (convert_request(&api, payment)?, parameters.wait);
+    let account_count = api.node.membership().registry.account_count();
+    let payment = convert_request(&api, payment);
+    if is_payee_unknown(&payment) {
+        confirm_account_count(&api, account_count).await?;
+    }
+    let (payment, WaitMs(wait_ms)) = (payment?, parameters.wait);
     let request = match (quoted_key, parameters.check_version) {
         (Some(_), Some(_)) => {
             let detail = "check_version needs the id in the body or in a bare Idempotency-Key";
@@ -147,6 +152,7 @@ pub(super) async fn submit_bulk(
     caller.charge_rows(&api, rows.len())?;
     let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES + body.len())?;
     let mut requests = Vec::with_capacity(rows.len());
+    let account_count = api.node.membership().registry.account_count();
     let parse_row = |row: &serde_json::value::RawValue| {
         let payment: NewPayment = parse_object(row.get().as_bytes())?;
         authorize_payee(&caller, &payment.payee)?;
@@ -154,6 +160,9 @@ pub(super) async fn submit_bulk(
     };
     let mut parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
     drop((body, body_reservation));
+    if parse_results.iter().any(is_payee_unknown) {
+        confirm_account_count(&api, account_count).await?;
+    }
     if parameters.atomic {
         if let Some(index) = parse_results.iter().position(Result::is_err) {
             parse_results.swap_remove(index).map_err(|error| reject_request(index, error))?;
@@ -172,6 +181,10 @@ pub(super) async fn submit_bulk(
         }
     });
     Ok(reservation.into_json_response(&BulkResponse { data: results.collect() }))
+}
+
+fn is_payee_unknown<T>(result: &Result<T, ApiError>) -> bool {
+    matches!(result, Err(ApiError(problem)) if problem.code == ErrorCode::UnknownPayee)
 }
 
 pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentRequest, ApiError> {

@@ -190,8 +190,9 @@ impl Step {
 
     /// Ignores `peer` for a while, because it sent something that no honest member sends.
     pub fn ban(&mut self, peer: AccountId, reason: &str) {
-        let may_know_other_accounts = self.peers.has_admissions
-            && InvalidData::ACCOUNT_COUNT_ERRORS.iter().any(|error| error.0 == reason);
+        let may_know_other_accounts =
+            InvalidData::ACCOUNT_COUNT_ERRORS.iter().any(|error| error.0 == reason)
+                && self.peers.excuse_account_mismatch(peer, self.now.monotonic_ms);
         if reason == InvalidData::UNKNOWN_EPOCH.0
             || may_know_other_accounts
             || self.now_ms() < self.peers.bans_start_ms

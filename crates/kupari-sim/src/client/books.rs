@@ -63,7 +63,7 @@ impl Simulation {
                 "member {member} has {statement:?}, but events only for {:?}",
                 books.change_totals
             );
-            let earlier_count = self.ledger.view().governance.get_earlier_settlement_count(member);
+            let earlier_count = self.ledger.settlements.count_earlier_settlements(member);
             books.statement_count = books.statement_count.max(earlier_count);
             let get_settlement = |number| self.ledger.settlements.get_settlement(member, number);
             require!(

@@ -174,7 +174,8 @@ impl Simulation {
                 Err(PaymentError::QueueFull | PaymentError::DailyLimit { .. }) => None,
                 // The member has yet to learn of the payee's admission.
                 Err(PaymentError::InvalidPayee)
-                    if payment.request.payee > self.membership.config.ledger_payee() =>
+                    if payment.request.payee > self.membership.config.ledger_payee()
+                        && (payment.request.payee.index() >= call.account_count || !is_binding) =>
                 {
                     None
                 }

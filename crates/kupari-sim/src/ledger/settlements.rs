@@ -39,6 +39,11 @@ impl Settlements {
         self.matured_cuts.extend(executed.matured.clone().map(|cut| (cut.block.number, cut)));
     }
 
+    /// Returns the number of settlements before `member` was admitted.
+    pub fn count_earlier_settlements(&self, member: AccountId) -> u64 {
+        self.matured_cuts.values().filter(|cut| cut.accounts.len() <= member.index()).count() as u64
+    }
+
     pub fn get_settlement(&self, member: AccountId, number: u64) -> Option<Settlement> {
         let MaturedCut { block, accounts } = self.matured_cuts.get(&number)?;
         let pairs = SettledPair::list_from_chains(&self.chains[&block.checkpoint_height], member);

@@ -483,7 +483,13 @@ fn promises_hold_across_admissions_under_random_faults() {
     run_seeds(600, run_admissions);
 }
 
+/// Runs `KUPARI_EPOCH_SEEDS` seeds from `first_seed`, or only `KUPARI_EPOCH_SEED` with a log.
 fn run_seeds(first_seed: u64, run_seed: fn(u64) -> Outcome) {
+    if let Ok(seed) = std::env::var("KUPARI_EPOCH_SEED") {
+        let logger = tracing_subscriber::fmt().with_ansi(false).without_time().finish();
+        let _guard = tracing::subscriber::set_default(logger);
+        return run_seed(seed.parse().unwrap()).unwrap();
+    }
     let count = std::env::var("KUPARI_EPOCH_SEEDS").map_or(4, |text| text.parse().unwrap());
     let find_failure = |seed| match std::panic::catch_unwind(|| run_seed(seed)) {
         Ok(outcome) => outcome.err().map(|violation| format!("seed {seed}: {violation}")),
