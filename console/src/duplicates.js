@@ -107,7 +107,7 @@ export async function checkPayment(client, payment) {
     checkVersion ??= result.check_version;
     for (const [index, { existing, duplicate_of, error }] of result.data.entries()) {
       if (!existing) {
-        if (error) {
+        if (error && error.code !== "limit_exceeded") {
           throw new ApiError(error);
         }
         const candidate = createCandidate(payment, start + index);

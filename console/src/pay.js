@@ -313,7 +313,8 @@ export class PaymentForm {
         this.#repeatReview(stored, ID_TAKEN_TEXT);
       } else if (existing) {
         void this.#followPayment(stored, existing, false);
-      } else if (error) {
+      } else if (error && error.code !== "limit_exceeded") {
+        // A limit may admit an earlier request that is still on its way, so only a submission decides that.
         this.#restoreForm(stored, `Not paid. ${describeError(new ApiError(error))}`);
       } else {
         await onAbsent(duplicate_of, result.check_version);

@@ -13,8 +13,10 @@ configuration file, so a revocation reached one node at a time. Three legs of on
 | Every node authenticates from its own committed state | Not built. A follower lags, so it would refuse a new token and accept a revoked one. |
 | **The leader checks each change against its working state, and a node caches the tokens** | Chosen. |
 
-A submission uses the cached token, so it costs no further round trip. Any other request waits for one refresh that began after it. Concurrent requests
-share that refresh, so unknown tokens cause at most one call at a time. Only a token with the prefix `kupari_m_` causes any.
+A submission uses the cached token, so it costs no further round trip. At first, any other request with a replicated token waited for a refresh that began after it, and
+a token of a configuration file waited for none. So such a token could read on other nodes after its revocation. A refresh before each of its reads would have doubled the
+calls of every existing client. Now a refresh gives a lease of 750 ms for both kinds, and a revocation is answered only after that long. A busy node renews its lease in the background, twice a second.
+An unknown token causes a refresh only if it has the prefix `kupari_m_`, and concurrent requests share it.
 
 ## A restore
 
@@ -22,6 +24,9 @@ share that refresh, so unknown tokens cause at most one call at a time. Only a t
 |---|---|
 | Suspend every token after a rollback | Not built. Every restore would stop the firm's systems, although most lose no revocation. |
 | **Add the revocation to the log of failed ids** | Chosen. A quorum of other members already stores that log, and a recovery already reads it. Only a gap in the log revokes every token. |
+
+A rollback also loses the daily usage. A receipt names no token, and backing up each payment's token with a quorum would cost every payment a message. So a forgotten payment
+counts toward every restored token that may pay its payee, from the time of its recovery. That can refuse too much, but never allows too much, and an administrator can replace the token.
 
 ## The audit log
 
@@ -36,6 +41,9 @@ The flags byte of the options keeps the released encoding for payments without a
 The rows get consecutive queue indexes in one record. The first row competes for the funds of all, and a decided failure applies to all in the same step.
 So no new record, status or refusal reason was needed. The first version checked the queue's capacity before it marked the rows as waiting for an approval,
 and the acceptance then rejected some of them. The simulator found that in 7 of 100 seeds, with a queue of 10.
+
+The second commit of a failure still looked at each row alone. During a recovery, one row was refused as a possible duplicate at once, while another waited for its payee and was then cancelled.
+Now the rows wait together, fail in one step, and are all possible duplicates if one is.
 
 ## Holds
 

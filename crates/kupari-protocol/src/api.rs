@@ -100,6 +100,7 @@ pub enum Response {
     IdFailures(Vec<Option<Failure>>),
     Token(Box<Token>),
     Tokens(Option<TokenList>),
+    LimitErrors(Vec<Option<PaymentError>>),
 }
 
 /// Why a [`Request`] failed as a whole.

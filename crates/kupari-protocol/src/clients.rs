@@ -49,7 +49,7 @@ use crate::step::Step;
 use crate::step::gate::{Action, CallId};
 use aliases::{find_alias_payment, resolve_quoted_key};
 use anchoring::{Answer, HeldAnswers};
-use atomic::check_group;
+use atomic::{check_group, is_group};
 use cancellations::{Cancellations, needs_backup};
 use capacity::ReservedFunds;
 use operations::{execute_request, find_audit_action, split_credential};
@@ -130,7 +130,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
     match request {
         Request::Access(AccessRequest::Execute(
             _,
-            Operation::Approve { .. } | Operation::Release { .. },
+            Operation::Approve { .. } | Operation::Release { .. } | Operation::CheckLimits(_),
         )) => false,
         Request::Account(AccountRequest::GetMemberStatus)
         | Request::Account(AccountRequest::Settle) => true,
@@ -264,7 +264,10 @@ impl Clients {
                 let outcome = check_group(step, committed, &actor, funds.clone(), &mut payments)?;
                 match actor.check_clock(step).and(outcome) {
                     Ok(()) => {
-                        Work::Submit(Submit::accept(step, committed, funds, &actor, payments)?)
+                        let is_atomic = is_group(&payments);
+                        let mut submit = Submit::accept(step, committed, funds, &actor, payments)?;
+                        submit.is_atomic = is_atomic;
+                        Work::Submit(submit)
                     }
                     Err(error) => Work::Answer { answer: Err(error), needs_backup: false },
                 }
@@ -542,7 +545,7 @@ impl Clients {
         let is_due = step.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
-                .then(|| catch_damage(submit.create_response(step, committed)))
+                .then(|| catch_damage(submit.create_response(step, committed)).map(Result::flatten))
                 .transpose()?,
             Work::Events { after, query } => {
                 let cursor = match *after {

@@ -8,7 +8,7 @@ mod payments;
 
 use kupari_protocol::Input;
 use kupari_protocol::api::{
-    AccountRequest, Balance, BalanceAlert, FeedRequest, FundsPolicy, PaymentOptions,
+    AccountRequest, Balance, BalanceAlert, FeedRequest, FundsPolicy, PaymentError, PaymentOptions,
     PaymentRequest, PaymentStatus, Priority, QueueRequest, Request, RequestError, Response,
 };
 use kupari_types::{AccountId, CertificateVerifier, Remittance};
@@ -444,6 +444,10 @@ impl Simulation {
             {
                 Ok(())
             }
+            (
+                CallKind::ConflictingSubmit,
+                Err(RequestError::AtomicRow(_, PaymentError::IdConflict { .. })),
+            ) => Ok(()),
             (CallKind::ConflictingSubmit | CallKind::Confirm | CallKind::Receipt { .. }, _)
                 if !is_intact =>
             {

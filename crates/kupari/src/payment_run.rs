@@ -117,6 +117,7 @@ pub async fn execute_run(
     {
         checks = preview::check_rows(client, &rows).await?;
     }
+    print_messages("warning", &preview::take_limit_errors(&rows, &mut checks));
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
     let (mut duplicates, invoice_groups) =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;

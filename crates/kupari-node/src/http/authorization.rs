@@ -71,16 +71,25 @@ impl TokenSet {
         Some(tokens.records.iter().find(|record| record.name == name)?.sha256)
     }
 
+    /// Fails if this node's copy of the replicated tokens shows that `credential` is revoked or has expired.
+    fn check_replicated(&self, credential: &Credential) -> Result<(), ApiError> {
+        match credential.is_configured {
+            true if self.replicated.is_revoked(&credential.hash) => {
+                Err(RequestError::from(AccessError::InvalidToken).into())
+            }
+            true => Ok(()),
+            false => self.find_caller(credential.hash, false).map(drop),
+        }
+    }
+
     fn find_caller(&self, hash: TokenHash, is_configured: bool) -> Result<Caller, ApiError> {
         let found = if is_configured {
             let tokens = self.lock_configured();
             let record = tokens.records.iter().find(|record| record.sha256 == hash);
-            record.filter(|_| !self.replicated.is_revoked(&hash)).map(
-                |TokenRecord { name, scope, .. }| {
-                    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
-                    (if name.is_empty() { "unnamed" } else { name }.into(), Grant::Scope(*scope))
-                },
-            )
+            record.map(|TokenRecord { name, scope, .. }| {
+                let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+                (if name.is_empty() { "unnamed" } else { name }.into(), Grant::Scope(*scope))
+            })
         } else {
             let token = self.replicated.find_token(&hash);
             let token = token.filter(|token| !token.policy.is_expired(read_unix_time_ms()));
@@ -124,12 +133,12 @@ pub(super) enum Grant {
     Token(Arc<Token>),
 }
 
-/// When a request may rely on this node's copy of the replicated tokens.
+/// When a request may rely on a copy of the replicated tokens whose lease has expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CacheUse {
-    /// The leader checks the token again.
+    /// The leader or the handler checks the token again.
     IfKnown,
-    /// The request reports why there is no leader.
+    /// The answer is available without a leader, and reveals no payment.
     WithoutLeader,
     Never,
 }
@@ -138,19 +147,28 @@ impl Caller {
     async fn authenticate(api: &Api, token: &str, cache_use: CacheUse) -> Result<Self, ApiError> {
         let (hash, cache) = (hash_token(token), &api.tokens.replicated);
         let is_configured = !token.starts_with(REPLICATED_PREFIX);
-        if !is_configured {
-            match cache_use {
-                _ if cache.find_token(&hash).is_none() => cache.refresh(CALL_TIMEOUT).await?,
-                CacheUse::IfKnown => {}
-                CacheUse::WithoutLeader => _ = cache.refresh(STATUS_TIMEOUT).await,
-                CacheUse::Never => cache.refresh(CALL_TIMEOUT).await?,
-            }
+        if !is_configured && cache.find_token(&hash).is_none() {
+            cache.refresh_since(Instant::now(), CALL_TIMEOUT).await?;
         }
         let caller = api.tokens.find_caller(hash, is_configured)?;
+        match cache_use {
+            CacheUse::IfKnown => api.tokens.check_replicated(&caller.credential)?,
+            CacheUse::WithoutLeader => caller.check_revocation(api).await?,
+            CacheUse::Never => {
+                cache.renew_lease(&caller.credential, CALL_TIMEOUT).await?;
+                caller.reauthenticate(&api.tokens)?;
+            }
+        }
         register_caller(caller.clone());
         assign_token(hash)?;
         api.request_quota.charge_units(hash, 1)?;
         Ok(caller)
+    }
+
+    /// Fails if the token is revoked. Unless a leader answers in time, it relies on the latest copy.
+    pub(super) async fn check_revocation(&self, api: &Api) -> Result<(), ApiError> {
+        _ = api.tokens.replicated.renew_lease(&self.credential, STATUS_TIMEOUT).await;
+        self.reauthenticate(&api.tokens)
     }
 
     /// Authenticates a token from a URL. Proxies log URLs, so it must not be able to pay.
@@ -232,17 +250,16 @@ impl Caller {
 
     /// Fails if the token has been revoked, or has lost scope, since the request began.
     pub(super) fn reauthenticate(&self, tokens: &TokenSet) -> Result<(), ApiError> {
-        let Credential { hash, is_configured, .. } = self.credential;
-        let current = tokens.find_caller(hash, is_configured)?;
-        match self.grant {
-            Grant::Scope(scope) => {
-                scope.list_permissions().iter().try_for_each(|&it| current.require_permission(it))
-            }
-            Grant::Token(_) => {
-                tokens.replicated.refresh_in_background();
-                Ok(())
-            }
-        }
+        tokens.replicated.refresh_in_background();
+        self.check_configuration(tokens)?;
+        tokens.check_replicated(&self.credential)
+    }
+
+    /// Fails if the configuration file has lost the token, or lowered its scope, since the request began.
+    pub(super) fn check_configuration(&self, tokens: &TokenSet) -> Result<(), ApiError> {
+        let Grant::Scope(scope) = self.grant else { return Ok(()) };
+        let current = tokens.find_caller(self.credential.hash, true)?;
+        scope.list_permissions().iter().try_for_each(|&it| current.require_permission(it))
     }
 }
 
@@ -265,8 +282,9 @@ impl FromRequestParts<Arc<Api>> for Caller {
             return Err(reject_token("the header `Authorization: Bearer TOKEN` is required"));
         };
         let cache_use = match (&parts.method, parts.uri.path()) {
-            (&Method::POST, "/v1/payments" | "/v1/payments/bulk") => CacheUse::IfKnown,
-            (_, "/v1/status") => CacheUse::WithoutLeader,
+            (&Method::POST, "/v1/payments" | "/v1/payments/bulk" | "/v1/settlements")
+            | (_, "/v1/status") => CacheUse::IfKnown,
+            (_, "/v1/members" | "/v1/token") => CacheUse::WithoutLeader,
             _ => CacheUse::Never,
         };
         let caller = Self::authenticate(api, token.trim_start(), cache_use).await?;

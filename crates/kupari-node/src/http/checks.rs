@@ -10,7 +10,7 @@ use kupari_client::api::{
     PaymentCheckList, PaymentPage, Problem,
 };
 use kupari_protocol::api::{
-    CheckVersion, Failure, HoldReason, ListQuery, Listing, PaymentError, PaymentRequest,
+    CheckVersion, Failure, HoldReason, ListQuery, Listing, Operation, PaymentError, PaymentRequest,
     PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError, Response,
     WaitingOn, is_path_safe,
 };
@@ -18,7 +18,7 @@ use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 
-use super::authorization::Caller;
+use super::authorization::{Caller, Grant};
 use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
@@ -49,7 +49,7 @@ type ParsedRows = Vec<Result<PaymentRequest, ApiError>>;
 /// Check payments against earlier ones
 ///
 /// Takes the body of a bulk submission, and pays nothing. Each result says whether the row's id is
-/// in use, and whether it seems to repeat a payment with another id. A payment that is submitted
+/// in use, whether it exceeds a limit of the token, and whether it seems to repeat a payment with another id. A payment that is submitted
 /// during the call may not be considered. While a row may repeat a payment that the member forgot in a
 /// rollback, the call gets `not_ready`.
 #[utoipa::path(
@@ -62,14 +62,14 @@ pub(super) async fn check_payments(
     _: Query<NoParameters>,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
-    let (requests, _reservations) = read_rows(&api.0, caller, body).await?;
+    let (requests, _reservations) = read_rows(&api.0, caller.clone(), body).await?;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
     let check_version = hex::encode(encode(&listing.check_version));
     let id_failures = fetch_id_failures(&api, &requests).await?;
     let payments = find_payments(&api, &requests).await?;
     let shared_api = api.0.clone();
-    let (rows, probes, own_ids) = run_blocking(&api, move || {
+    let (mut rows, probes, own_ids) = run_blocking(&api, move || {
         let rows = check_ids(&shared_api, requests, id_failures, &listing, &payments)?;
         let probes = Vec::from_iter(rows.iter().flat_map(|row| row.probes.iter().copied()));
         let own_ids =
@@ -77,6 +77,7 @@ pub(super) async fn check_payments(
         Ok::<_, ApiError>((rows, probes, own_ids))
     })
     .await??;
+    add_limit_errors(&api, &caller, &mut rows).await?;
     let matches = find_matches(&api, probes, own_ids).await?;
     let shared_api = api.0.clone();
     let data = run_blocking(&api, move || add_duplicates(&shared_api, rows, &matches)).await?;
@@ -224,6 +225,30 @@ fn check_ids(
         Ok(CheckedRow { request: Some(request), ..row })
     });
     rows.collect()
+}
+
+/// Sets the error of each new row that the limits of `caller` would refuse.
+async fn add_limit_errors(
+    api: &Api,
+    caller: &Caller,
+    rows: &mut [CheckedRow],
+) -> Result<(), ApiError> {
+    if !matches!(&caller.grant, Grant::Token(token) if token.policy.has_limits()) {
+        return Ok(());
+    }
+    let new_rows =
+        rows.iter_mut().filter(|row| row.check.error.is_none() && row.check.existing.is_none());
+    let (payments, checks): (Vec<_>, Vec<_>) =
+        new_rows.filter_map(|row| Some((row.request.clone()?, &mut row.check))).unzip();
+    let Response::LimitErrors(errors) =
+        caller.execute(api, Operation::CheckLimits(payments)).await?
+    else {
+        return Err(ApiError::unexpected_response());
+    };
+    for (check, error) in checks.into_iter().zip(errors) {
+        check.error = error.map(|error| ApiError::from(error).0.into());
+    }
+    Ok(())
 }
 
 /// Applies the duplicate rule, with the request as the file. `matches` has the payments outside it.

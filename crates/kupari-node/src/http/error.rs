@@ -103,6 +103,7 @@ impl From<PaymentError> for ApiError {
             PaymentError::RefundLimit { .. } => (ErrorCode::RefundExceeded, "amount_minor"),
             PaymentError::TooManyRefunds { .. } => (ErrorCode::RequestTooLarge, "refund_of"),
             PaymentError::UnverifiableRefund => (ErrorCode::NotReady, "refund_of"),
+            PaymentError::UnverifiableRepeat => (ErrorCode::NotReady, "amount_minor"),
             PaymentError::GroupTooLarge => (ErrorCode::RequestTooLarge, "id"),
             PaymentError::IdConflict { id, field } => {
                 let Self(problem) = Self::new(ErrorCode::IdConflict, field, &error);

@@ -32,8 +32,14 @@ const INCLUSION_BLOCKS: u64 = 13;
     get, path = "/v1/status", tag = "operations",
     responses((status = 200, description = "The status.", body = Status)),
 )]
-pub(super) async fn get_status(api: ApiState, _: Caller, _: Query<NoParameters>) -> Json<Status> {
-    Json(collect_status(&api).await)
+pub(super) async fn get_status(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<Status>, ApiError> {
+    // Without a leader each takes `STATUS_TIMEOUT`, so they run concurrently.
+    let (result, status) = tokio::join!(caller.check_revocation(&api), collect_status(&api));
+    result.map(|()| Json(status))
 }
 
 /// Check that the process responds

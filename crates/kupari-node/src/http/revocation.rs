@@ -60,12 +60,11 @@ pub(super) async fn enforce_revocation(
     let is_read = request.method().is_safe();
     let handler = async { (next.run(request).await, CALLER.with(|cell| cell.get().cloned())) };
     let guarded_handler = run_until_revoked(handler, || {
-        // The leader decides whether a replicated token may change anything, and its refusal is definite.
+        // The leader decides whether a revoked token may change anything, and its refusal is definite.
         CALLER.with(|cell| match cell.get() {
-            Some(caller) if is_read || caller.credential.is_configured => {
-                caller.reauthenticate(&api.tokens)
-            }
-            _ => Ok(()),
+            Some(caller) if is_read => caller.reauthenticate(&api.tokens),
+            Some(caller) => caller.check_configuration(&api.tokens),
+            None => Ok(()),
         })
     });
     match CALLER.scope(OnceCell::new(), guarded_handler).await {

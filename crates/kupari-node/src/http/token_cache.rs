@@ -1,19 +1,28 @@
 //! This node's copy of the member's replicated tokens.
 //!
-//! A submission may use any copy, because the leader checks its token again. Every other request waits
-//! for a refresh that began after it, and so sees every revocation that was answered before.
+//! A submission may use any copy, because the leader checks its token again. Every other request needs
+//! a copy that is younger than [`LEASE`], and a revocation is answered only after that long. So a request
+//! sees every revocation that was answered before it, and a busy reader never waits for the leader.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use kupari_protocol::api::{AccessRequest, Request, RequestError, Response, Token, TokenHash};
+use kupari_protocol::api::{AccessRequest, Credential, RequestError, Response, Token, TokenHash};
 
 use super::CALL_TIMEOUT;
 use crate::handle::NodeHandle;
 
-/// The longest time for which an open stream outlives its token while the leader answers.
+/// How long after the start of a refresh its result is valid.
+const LEASE: Duration = Duration::from_millis(750);
+/// The age at which a copy that is in use is refreshed. It bounds the time for which an open stream
+/// outlives its token while the leader answers.
 const MAX_AGE: Duration = Duration::from_millis(500);
+
+/// Returns once no node of the member has a valid copy from before this call, even if its clock is 10% slower.
+pub(super) async fn wait_for_lease_expiry() {
+    tokio::time::sleep(LEASE.mul_f32(1.1)).await;
+}
 
 pub(super) struct TokenCache {
     node: NodeHandle,
@@ -29,6 +38,8 @@ struct TokenTable {
     requested_at: Option<Instant>,
     tokens: HashMap<TokenHash, Arc<Token>>,
     revoked_hashes: BTreeSet<TokenHash>,
+    /// The tokens of the configuration file that clients have used, each with the time of its first use.
+    configured_hashes: HashMap<TokenHash, Instant>,
 }
 
 impl TokenCache {
@@ -49,9 +60,31 @@ impl TokenCache {
         self.lock_table().revoked_hashes.contains(hash)
     }
 
-    /// Returns once the copy has every change from before this call.
-    pub async fn refresh(&self, timeout: Duration) -> Result<(), RequestError> {
-        let start = Instant::now();
+    /// Returns once the copy has every revocation of `credential` that was answered before this call.
+    pub async fn renew_lease(
+        self: &Arc<Self>,
+        credential: &Credential,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        let now = Instant::now();
+        let mut start = now.checked_sub(LEASE).unwrap_or(now);
+        if credential.is_configured {
+            let mut table = self.lock_table();
+            start = start.max(*table.configured_hashes.entry(credential.hash).or_insert(now));
+        }
+        if self.lock_table().requested_at > Some(start) {
+            self.refresh_in_background();
+            return Ok(());
+        }
+        self.refresh_since(start, timeout).await
+    }
+
+    /// Returns once the copy has every change from before `start`.
+    pub async fn refresh_since(
+        &self,
+        start: Instant,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
         let refresh = async {
             let _guard = self.refresh_lock.lock().await;
             let is_current = self.lock_table().requested_at > Some(start);
@@ -76,8 +109,13 @@ impl TokenCache {
     }
 
     async fn fetch_tokens(&self) -> Result<(), RequestError> {
-        let (requested_at, version) = (Instant::now(), self.lock_table().version);
-        let response = self.node.call(Request::Access(AccessRequest::ListTokens(version))).await?;
+        let requested_at = Instant::now();
+        let request = {
+            let table = self.lock_table();
+            let configured_hashes = table.configured_hashes.keys().copied().collect();
+            AccessRequest::ListTokens { known_version: table.version, configured_hashes }
+        };
+        let response = self.node.call(request.into()).await?;
         let mut table = self.lock_table();
         table.requested_at = Some(requested_at);
         if let Response::Tokens(Some(list)) = response {

@@ -11,14 +11,15 @@ use kupari_protocol::api::{
     TokenPolicy,
 };
 
+use super::ApiState;
 use super::authorization::{Caller, Grant};
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::payments::find_payee;
 use super::token::{REPLICATED_PREFIX, create_secret, hash_token};
+use super::token_cache::wait_for_lease_expiry;
 use super::views::get_name;
-use super::{ApiState, CALL_TIMEOUT};
 use crate::clock::{read_unix_time_ms, to_timestamp, to_unix_ms};
 use crate::handle::NodeHandle;
 
@@ -90,8 +91,8 @@ pub(super) async fn list_tokens(
     _: Query<NoParameters>,
 ) -> Result<Json<TokenList>, ApiError> {
     caller.require_permission(Permission::Admin)?;
-    let Response::Tokens(Some(list)) = api.call(AccessRequest::ListTokens(None).into()).await?
-    else {
+    let request = AccessRequest::ListTokens { known_version: None, configured_hashes: Vec::new() };
+    let Response::Tokens(Some(list)) = api.call(request.into()).await? else {
         return Err(ApiError::unexpected_response());
     };
     let tokens = list.tokens.iter().map(|(token, usage)| convert_token(&api.node, token, *usage));
@@ -101,8 +102,8 @@ pub(super) async fn list_tokens(
 /// Revoke a token
 ///
 /// Once this returns, the token gets 401 on every node, also after a restore. The queued payments that
-/// it has submitted, approved or released wait on `approval`. A token of this node's configuration file can
-/// then change nothing on any node. Requires the `admin` permission.
+/// it has submitted, approved or released wait on `approval`. That includes a token of this node's
+/// configuration file. Requires the `admin` permission.
 #[utoipa::path(
     delete, path = "/v1/tokens/{name}", tag = "access",
     params(("name" = String, Path, description = "The token's name.", example = "erp")),
@@ -127,9 +128,7 @@ pub(super) async fn revoke_token(
         }
         result => result?,
     };
-    if configured_hash.is_some_and(|hash| hash != caller.credential.hash) {
-        api.tokens.replicated.refresh(CALL_TIMEOUT).await?;
-    }
+    wait_for_lease_expiry().await;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -14,6 +14,7 @@ use kupari_types::AccountId;
 use kupari_types::testing::TestNetwork;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -35,7 +36,13 @@ impl Server {
     pub async fn start_with(config: ApiConfig) -> Self {
         let (token, record) = create_token("test", Scope::Admin);
         let (second_token, second_record) = create_token("second", Scope::Admin);
-        let (node, backend) = NodeHandle::new(TestNetwork::new(4, 0).membership, AccountId(0), 0);
+        let (node, mut backend) =
+            NodeHandle::new(TestNetwork::new(4, 0).membership, AccountId(0), 0);
+        let (call_sender, call_receiver) = mpsc::channel(backend.calls.max_capacity());
+        tokio::spawn(answer_token_calls(
+            std::mem::replace(&mut backend.calls, call_receiver),
+            call_sender,
+        ));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (config, environment) =
@@ -91,6 +98,17 @@ impl Server {
         };
         let results = vec![Ok(Submission { payment, is_replay: false })];
         responder.send(Ok(Response::Submitted(results))).unwrap();
+    }
+}
+
+/// Answers that no token is revoked, and passes all other `calls` to `call_sender`.
+async fn answer_token_calls(mut calls: mpsc::Receiver<Call>, call_sender: mpsc::Sender<Call>) {
+    while let Some(call) = calls.recv().await {
+        if matches!(call.request, Request::Access(AccessRequest::ListTokens { .. })) {
+            _ = call.responder.send(Ok(Response::Tokens(None)));
+        } else if call_sender.send(call).await.is_err() {
+            return;
+        }
     }
 }
 

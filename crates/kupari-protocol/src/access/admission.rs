@@ -1,10 +1,14 @@
 //! Applies a token's limits, and those of refunds, to the new payments of one request.
 
+use std::collections::HashSet;
 use std::io;
+
+use kupari_types::text::normalize_text;
 
 use super::Actor;
 use super::refunds::RefundLimits;
 use crate::api::{PaymentError, PaymentRequest};
+use crate::history::IdState;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -28,7 +32,7 @@ impl<'a> Admission<'a> {
     ) -> io::Result<Self> {
         let (state, policy) = (step.state(), actor.find_policy(step));
         let daily_remainder = policy.and_then(|policy| policy.max_daily).map(|limit| {
-            let usage = state.access.tokens[&actor.name].sum_usage(step.get_timestamp_ms());
+            let usage = state.access.tokens[&actor.name].sum_usage(state, step.get_timestamp_ms());
             limit.saturating_sub(usage.try_into().unwrap_or(u64::MAX))
         });
         let unfunded_amount = state.outbox().queued_amount() - state.outbox().reserved_amount();
@@ -61,9 +65,19 @@ impl<'a> Admission<'a> {
     }
 
     pub fn check_limits(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
+        self.check_token_limits(step, request)?;
+        self.refund_limits.check_payment(request)
+    }
+
+    fn check_token_limits(
+        &self,
+        step: &Step,
+        request: &PaymentRequest,
+    ) -> Result<(), PaymentError> {
         self.actor.check_payment(step, request)?;
-        self.refund_limits.check_payment(request)?;
         match self.daily_remainder.filter(|&remainder| request.amount > remainder) {
+            // A refusal would state that the id is unpaid, and a repeat is exempt from the limit.
+            Some(_) if step.state().has_forgotten_ids() => Err(PaymentError::UnverifiableRepeat),
             Some(remainder) => Err(PaymentError::DailyLimit { remainder }),
             None => Ok(()),
         }
@@ -78,4 +92,30 @@ impl<'a> Admission<'a> {
             self.spare_funds = self.spare_funds.saturating_sub(request.amount.into());
         }
     }
+}
+
+/// Returns, for each of `payments`, the limit of `actor` that a submission of all of them would exceed.
+pub(crate) fn find_limit_errors(
+    step: &Step,
+    committed: &mut Committed<'_>,
+    actor: &Actor,
+    payments: Vec<PaymentRequest>,
+) -> io::Result<Vec<Option<PaymentError>>> {
+    let (mut admission, mut admitted_ids) =
+        (Admission::new(step, committed, actor, &[])?, HashSet::new());
+    let find_error = |mut request: PaymentRequest| {
+        let id_state =
+            step.working.ids.resolve_id(committed.history, &mut request.remittance.id)?;
+        let id = normalize_text(&request.remittance.id).into_owned();
+        if id_state != IdState::Unused || admitted_ids.contains(&id) {
+            return Ok(None);
+        }
+        let error = admission.check_token_limits(step, &request).err();
+        if error.is_none() {
+            admission.count_payment(&request);
+            admitted_ids.insert(id);
+        }
+        Ok(error)
+    };
+    payments.into_iter().map(find_error).collect()
 }

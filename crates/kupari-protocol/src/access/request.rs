@@ -2,7 +2,7 @@
 
 #[cfg(doc)]
 use crate::api::*;
-use crate::api::{Credential, Operation};
+use crate::api::{Credential, Operation, TokenHash};
 use crate::formats::define_tagged_enum;
 
 define_tagged_enum! {
@@ -12,7 +12,13 @@ define_tagged_enum! {
     pub enum AccessRequest {
         /// Executes the operation in the name of the token, unless that is no longer valid.
         Execute(Credential, Operation) = 176,
-        /// Answered with [`Response::Tokens`], which is empty if the list has this [`TokenList::version`].
-        ListTokens(Option<u64>) = 177,
+        /// Answered with [`Response::Tokens`].
+        ListTokens {
+            /// The response is empty if the list has this [`TokenList::version`].
+            known_version: Option<u64>,
+            /// Tokens of a configuration file. After a rollback, the leader can recognize the revocation
+            /// of such a token, but cannot list it.
+            configured_hashes: Vec<TokenHash>,
+        } = 177,
     }
 }

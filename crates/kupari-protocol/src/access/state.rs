@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::AccountId;
 
 use crate::api::{Failure, Token, TokenHash, TokenName};
+use crate::feed::record::FeedRecord;
 use crate::formats::Section;
+use crate::message::Direction::Outgoing;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, QueueIndex};
 
@@ -43,9 +46,29 @@ impl TokenState {
         Self { token, first_queue_index, usage: BTreeMap::new(), is_restored: false }
     }
 
-    /// Returns the amount that counts toward the daily limit at the Unix time `now_ms`.
-    pub fn sum_usage(&self, now_ms: u64) -> u128 {
-        self.usage.range(get_first_interval(now_ms)..).map(|(_, amount)| amount).sum()
+    /// Returns the amount that counts toward the daily limit at the Unix time `now_ms`. That includes
+    /// the forgotten payments that `state` has yet to recover.
+    pub fn sum_usage(&self, state: &MemberState, now_ms: u64) -> u128 {
+        let payees = (0..).map(AccountId).take(state.chain.outgoing.len());
+        let forgotten_amounts = (payees.filter(|&payee| self.may_have_paid(payee)))
+            .map(|payee| u128::from(state.get_uncovered_amount(Outgoing, payee)));
+        let amounts = self.usage.range(get_first_interval(now_ms)..).map(|(_, &amount)| amount);
+        amounts.chain(forgotten_amounts).sum()
+    }
+
+    /// Returns whether a forgotten payment to `payee` may be this token's.
+    fn may_have_paid(&self, payee: AccountId) -> bool {
+        self.is_restored && self.token.policy.payees.as_ref().is_none_or(|it| it.contains(&payee))
+    }
+
+    fn add_usage(&mut self, time_ms: u64, amount: u64) {
+        if self.token.policy.max_daily.is_some() {
+            *self.usage.entry(time_ms / USAGE_INTERVAL_MS).or_default() += u128::from(amount);
+            // Pruning by count, and not by time, keeps the usage if a clock jumps ahead and back.
+            if self.usage.len() as u64 > 2 * DAY_MS / USAGE_INTERVAL_MS {
+                self.usage.pop_first();
+            }
+        }
     }
 }
 
@@ -62,15 +85,8 @@ impl MemberState {
             PaymentsRecord::Accept(ref payments)
             | PaymentsRecord::AcceptUnconfirmed(ref payments) => {
                 for payment in payments {
-                    let token = tokens.get_mut(&payment.request.options.created_by);
-                    let Some(token) = token.filter(|it| it.token.policy.max_daily.is_some()) else {
-                        continue;
-                    };
-                    let interval = payment.accepted_at_ms / USAGE_INTERVAL_MS;
-                    *token.usage.entry(interval).or_default() += u128::from(payment.request.amount);
-                    // Pruning by count, and not by time, keeps the usage if a clock jumps ahead and back.
-                    if token.usage.len() as u64 > 2 * DAY_MS / USAGE_INTERVAL_MS {
-                        token.usage.pop_first();
+                    if let Some(token) = tokens.get_mut(&payment.request.options.created_by) {
+                        token.add_usage(payment.accepted_at_ms, payment.request.amount);
                     }
                 }
             }
@@ -89,6 +105,26 @@ impl MemberState {
             }
             _ => {}
         }
+    }
+
+    /// Counts the forgotten payments that `record` is about to recover toward each token that may have
+    /// submitted them. No receipt names the token or the time of the submission, so they count as of now.
+    pub(crate) fn count_forgotten_payments(&mut self, record: &FeedRecord) {
+        let (payee, amount) = match record {
+            FeedRecord::Deliver(receipt) if receipt.payee != self.member => {
+                // The acceptance has counted each queued payment that the receipt replaces.
+                let queued = (receipt.iter_transfers())
+                    .filter_map(|transfer| self.outbox().find(&transfer.remittance?.id))
+                    .map(|(payment, _)| payment.request.amount);
+                let amount = receipt.compute_amount().try_into().unwrap_or(u64::MAX);
+                (receipt.payee, queued.fold(amount, u64::saturating_sub))
+            }
+            FeedRecord::ReportMissing(Outgoing, range)
+            | FeedRecord::ReportRange(Outgoing, range) => (range.counterparty, range.amount),
+            _ => return,
+        };
+        let tokens = self.access.tokens.values_mut().filter(|token| token.may_have_paid(payee));
+        tokens.for_each(|token| token.add_usage(self.time_ms, amount));
     }
 
     pub(crate) fn mark_tokens_restored(&mut self) {

@@ -75,17 +75,25 @@ pub(crate) fn authenticate(step: &Step, credential: Credential) -> Result<Actor,
 }
 
 /// Returns the tokens, unless they have `known_version`.
-pub(crate) fn list_tokens(step: &Step, known_version: Option<u64>) -> Option<TokenList> {
-    let (access, now_ms) = (&step.state().access, step.get_timestamp_ms());
-    let hashes =
-        access.tokens.values().map(|state| &state.token.hash).chain(&access.revoked_hashes);
+pub(crate) fn list_tokens(
+    step: &Step,
+    known_version: Option<u64>,
+    configured_hashes: Vec<TokenHash>,
+) -> Option<TokenList> {
+    let (state, now_ms) = (step.state(), step.get_timestamp_ms());
+    let (access, mut revoked_hashes) = (&state.access, state.access.revoked_hashes.clone());
+    revoked_hashes
+        .extend(configured_hashes.into_iter().filter(|hash| has_recovered_revocation(step, hash)));
+    let hashes = access.tokens.values().map(|state| &state.token.hash).chain(&revoked_hashes);
     // The hashes are random, so two sets have one sum only by chance.
     let version =
         hashes.map(|hash| u64::from_le_bytes(hash.as_chunks().0[0])).fold(0, u64::wrapping_add);
     (known_version != Some(version)).then(|| TokenList {
         version,
-        tokens: access.tokens.values().map(|it| (it.token.clone(), it.sum_usage(now_ms))).collect(),
-        revoked_hashes: access.revoked_hashes.clone(),
+        tokens: (access.tokens.values())
+            .map(|it| (it.token.clone(), it.sum_usage(state, now_ms)))
+            .collect(),
+        revoked_hashes,
     })
 }
 

@@ -120,6 +120,9 @@ pub enum Operation {
     Release { id: String },
     /// Logs a deposit that the node is about to send. Answered with [`Response::Done`](super::Response::Done).
     LogDeposit { id: String, amount: u64 },
+    /// Changes nothing. Answered with [`Response::LimitErrors`](super::Response::LimitErrors): for each
+    /// payment, the limit of the token that a submission of all of them would exceed.
+    CheckLimits(Vec<PaymentRequest>),
 }
 
 /// Why an [`Operation`] had no effect.

@@ -198,6 +198,12 @@ pub enum PaymentError {
     /// Retryable.
     #[error("the member is recovering records, which may include other refunds of this payment")]
     UnverifiableRefund,
+    /// Retryable.
+    #[error(
+        "amount_minor exceeds what the token's max_daily_minor leaves, but the member is recovering \
+         payments, which may include this one"
+    )]
+    UnverifiableRepeat,
 }
 
 impl PaymentOptions {

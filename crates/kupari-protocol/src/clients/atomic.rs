@@ -13,6 +13,11 @@ use crate::history::IdState;
 use crate::state::Committed;
 use crate::step::Step;
 
+/// Returns whether the `payments` of a submission are an atomic group.
+pub(super) fn is_group(payments: &[PaymentRequest]) -> bool {
+    payments.first().is_some_and(|payment| payment.options.get_group().is_some())
+}
+
 /// Fails unless `payments`, whose ids are distinct, are no atomic group, or all repeat earlier ones,
 /// or can all be accepted. A group with an id that has failed already is accepted, and then fails whole.
 pub(super) fn check_group(
@@ -22,7 +27,7 @@ pub(super) fn check_group(
     mut funds: ReservedFunds,
     payments: &mut [PaymentRequest],
 ) -> io::Result<Result<(), RequestError>> {
-    if payments.first().and_then(|payment| payment.options.get_group()).is_none() {
+    if !is_group(payments) {
         return Ok(Ok(()));
     }
     let mut used_indexes = Vec::new();

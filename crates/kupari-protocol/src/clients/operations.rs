@@ -5,6 +5,7 @@ use std::io;
 use super::anchoring::Answer;
 use crate::access::Actor;
 use crate::access::actions::unblock_payments;
+use crate::access::admission::find_limit_errors;
 use crate::access::tokens::{create_token, list_tokens, revoke_token};
 use crate::api::{
     AccessError, AccessRequest, AccountRequest, ActionKind, AuditAction, Credential, Operation,
@@ -50,8 +51,8 @@ pub(super) fn execute_request(
     request: AccessRequest,
 ) -> io::Result<Answer> {
     let operation = match request {
-        AccessRequest::ListTokens(version) => {
-            return Ok(Ok(Response::Tokens(list_tokens(step, version))));
+        AccessRequest::ListTokens { known_version, configured_hashes } => {
+            return Ok(Ok(Response::Tokens(list_tokens(step, known_version, configured_hashes))));
         }
         AccessRequest::Execute(_, operation) => operation,
     };
@@ -68,6 +69,11 @@ pub(super) fn execute_request(
         Operation::LogDeposit { id, amount } => {
             actor.log_action(step, AuditAction::Deposit { id, amount });
             return Ok(Ok(Response::Done));
+        }
+        Operation::CheckLimits(payments) => {
+            return Ok(Ok(Response::LimitErrors(find_limit_errors(
+                step, committed, actor, payments,
+            )?)));
         }
         Operation::Approve { ids } => (ActionKind::Approve, ids),
         Operation::Release { id } => (ActionKind::Release, vec![id]),

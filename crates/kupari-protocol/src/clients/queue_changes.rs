@@ -35,7 +35,7 @@ pub(super) fn cancel_payment(
             actor.log_action(step, AuditAction::CancelUnusedId(id.clone()));
         }
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
-        && !state.is_failure_deferred(&payment.request)
+        && !state.is_awaiting_payee(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != step.membership.config.ledger_payee())
     {
         if !actor.name.is_empty() && find_changeable(state, id).is_some() {

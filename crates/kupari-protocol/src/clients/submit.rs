@@ -3,12 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use super::anchoring::Answer;
 use super::atomic::find_group_failure;
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
 use crate::access::Actor;
 use crate::access::admission::Admission;
-use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
+use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, Response, is_path_safe};
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, MemberState};
@@ -24,6 +25,8 @@ pub(super) struct Submit {
     rows: Vec<Result<(Arc<AcceptedPayment>, bool), PaymentError>>,
     /// The number of leading rows that are known to have a final status.
     finished_count: usize,
+    /// Whether a conflict of one row fails the whole request.
+    pub is_atomic: bool,
 }
 
 impl Submit {
@@ -105,7 +108,7 @@ impl Submit {
             1..MIN_EAGER_PAYMENT_COUNT => step.record_lazily(create_record(accepted)),
             _ => step.record(create_record(accepted)),
         }
-        Ok(Self { rows, finished_count: 0 })
+        Ok(Self { rows, finished_count: 0, is_atomic: false })
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
@@ -130,7 +133,7 @@ impl Submit {
         &self,
         step: &Step,
         committed: &mut Committed<'_>,
-    ) -> io::Result<Response> {
+    ) -> io::Result<Answer> {
         let lookup = PaymentLookup::new(step, committed, self.iter_ids())?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
@@ -138,7 +141,13 @@ impl Submit {
         });
         let missing =
             || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
-        results.collect::<Option<_>>().map(Response::Submitted).ok_or_else(missing)
+        let results: Vec<_> = results.collect::<Option<_>>().ok_or_else(missing)?;
+        let first_error =
+            || (0..).zip(&results).find_map(|(index, it)| Some((index, it.as_ref().err()?)));
+        Ok(match self.is_atomic.then(first_error).flatten() {
+            Some((index, error)) => Err(RequestError::AtomicRow(index, error.clone())),
+            None => Ok(Response::Submitted(results)),
+        })
     }
 }
 

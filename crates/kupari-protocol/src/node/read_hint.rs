@@ -50,6 +50,10 @@ fn create_request_hint(request: &Request) -> Option<ReadHint<'_>> {
         | Request::Access(AccessRequest::Execute(_, Operation::Queue(ref request))) => {
             return Some(ReadHint { ids: list_ids(request), query: None });
         }
+        Request::Access(AccessRequest::Execute(_, Operation::CheckLimits(ref payments))) => {
+            let ids = payments.iter().map(|payment| payment.remittance.id.as_str()).collect();
+            return Some(ReadHint { ids, query: None });
+        }
         Request::Feed(FeedRequest::GetEvents {
             after: EventStart::Cursor(cursor), limit, ..
         }) => HistoryQuery::Events { cursor, limit: limit.min(MAX_EVENT_LIMIT) as usize },

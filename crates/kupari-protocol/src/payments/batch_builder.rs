@@ -608,5 +608,5 @@ fn find_failure(
     } else {
         return None;
     };
-    (!state.is_failure_deferred(request)).then_some(failure)
+    (!state.is_awaiting_payee(request)).then_some(failure)
 }

@@ -11,7 +11,8 @@ use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, QueueIndex, Stage};
 use crate::step::Step;
 
-/// The most failures that wait for their second commit, and so the most in one log entry.
+/// The most failures that wait for their second commit, and so the most in one log entry, apart from
+/// the rest of an atomic group.
 const MAX_UNCOMMITTED_FAILURES: usize = 1_024;
 /// The number of decided failures at which the batch builder stops deciding. A client's cancellation
 /// is therefore always among the next [`MAX_UNCOMMITTED_FAILURES`].
@@ -51,20 +52,52 @@ pub(crate) fn finish_failures(step: &mut Step, committed: &MemberState) {
     if state.recovery().is_some() || state.decided_failures().is_empty() {
         return;
     }
-    let holds = state.get_holds();
-    let records: Vec<_> = (iter_due_failures(committed).take(MAX_UNCOMMITTED_FAILURES))
-        .filter_map(|queue_index| {
-            let failure = *state.decided_failures().get(&queue_index)?;
-            let payment = &state.outbox().queue()[&queue_index];
-            (!state.is_failure_deferred(&payment.request)).then(|| {
-                if step.working.failure_key.is_certain_failure(state, payment.id(), failure) {
-                    return PaymentsRecord::RepeatFailure(queue_index, failure);
-                }
-                PaymentsRecord::Fail(queue_index, holds.qualify_failure(queue_index, failure))
-            })
-        })
-        .collect();
+    let (mut records, mut last_index) = (Vec::new(), None);
+    for queue_index in iter_due_failures(committed).take(MAX_UNCOMMITTED_FAILURES) {
+        if last_index < Some(queue_index)
+            && state.decided_failures().contains_key(&queue_index)
+            && !state.is_failure_deferred(&state.outbox().queue()[&queue_index].request)
+        {
+            let queue_indexes = state.outbox().list_group_indexes(queue_index);
+            last_index = queue_indexes.last().copied();
+            records.extend(create_failure_records(step, committed, &queue_indexes));
+        }
+    }
     records.into_iter().for_each(|record| step.record(record));
+}
+
+/// Returns the records that fail one payment, or the rows of one atomic group, once all their decisions
+/// are `committed`. If one row may have been paid, so may the others.
+fn create_failure_records(
+    step: &Step,
+    committed: &MemberState,
+    queue_indexes: &[QueueIndex],
+) -> Vec<PaymentsRecord> {
+    let (state, holds) = (step.state(), step.state().get_holds());
+    let create_record = |&queue_index: &QueueIndex| {
+        committed.decided_failures().get(&queue_index)?;
+        let failure = *state.decided_failures().get(&queue_index)?;
+        let id = state.outbox().queue()[&queue_index].id();
+        Some(match step.working.failure_key.is_certain_failure(state, id, failure) {
+            true => PaymentsRecord::RepeatFailure(queue_index, failure),
+            false => PaymentsRecord::Fail(queue_index, holds.qualify_failure(queue_index, failure)),
+        })
+    };
+    let mut records: Vec<_> =
+        queue_indexes.iter().map(create_record).collect::<Option<_>>().unwrap_or_default();
+    let group = state.outbox().queue()[&queue_indexes[0]].request.options.get_group();
+    if group.is_some_and(|group| group.payment_count as usize != queue_indexes.len())
+        || records
+            .iter()
+            .any(|it| matches!(it, PaymentsRecord::Fail(_, Failure::PossibleDuplicate)))
+    {
+        for record in &mut records {
+            if let PaymentsRecord::Fail(_, failure) = record {
+                *failure = Failure::PossibleDuplicate;
+            }
+        }
+    }
+    records
 }
 
 /// Returns whether the failure of the payment `id` has its first commit, and waits only for its second.
@@ -73,4 +106,55 @@ pub(crate) fn has_uncommitted_failure(step: &Step, committed: &MemberState, id: 
         && matches!(committed.outbox().find(id), Some((payment, Stage::Queued(queue_index)))
             if committed.decided_failures().contains_key(&queue_index)
                 && !step.state().is_failure_deferred(&payment.request))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{AccountId, Remittance};
+
+    use super::*;
+    use crate::api::{AtomicGroup, MissingRange, PaymentRequest};
+    use crate::feed::record::FeedRecord;
+    use crate::history::{AcceptedPayment, HistoryBody};
+    use crate::message::Direction::Outgoing;
+    use crate::state::HistorySink;
+
+    /// Queues and confirms a group that pays 5 to each of the members 1 and 2, and cancels it.
+    fn cancel_group(step: &mut Step) {
+        let create_row = |index: u32| {
+            let remittance = Remittance::new(format!("row-{index}"), String::new());
+            let payee = [AccountId(1), AccountId(2)][index as usize];
+            let mut request =
+                PaymentRequest { remittance, payee, amount: 5, options: <_>::default() };
+            request.options.controls_mut().group =
+                Some(AtomicGroup { nonce: 1, index, payment_count: 2, total_amount: 10 });
+            Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
+        };
+        step.record(PaymentsRecord::Accept((0..2).map(create_row).collect()));
+        (0..2).for_each(|index| step.record(PaymentsRecord::ConfirmPayment(index)));
+        decide_failure(step, 0, Failure::Cancelled);
+    }
+
+    #[test]
+    fn rows_of_a_group_are_all_possible_duplicates_if_one_is() {
+        for (lost_amount, expected) in [(5, Failure::PossibleDuplicate), (4, Failure::Cancelled)] {
+            let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+            let (counterparty, amount) = (AccountId(2), lost_amount);
+            let range = MissingRange { counterparty, first_sequence: 1, last_sequence: 1, amount };
+            step.record(FeedRecord::ReportMissing(Outgoing, range));
+            cancel_group(&mut step);
+            let (mut state, mut entries) = (step.state().clone(), Vec::new());
+            for record in create_failure_records(&step, step.state(), &[0, 1]) {
+                state.apply(&record.into(), &mut HistorySink::Collect(&mut entries));
+            }
+            let failures = entries.iter().filter_map(|entry| match entry.body {
+                HistoryBody::Failed(_, failure) => Some(failure),
+                _ => None,
+            });
+            assert_eq!(Vec::from_iter(failures), [expected; 2]);
+        }
+    }
 }

@@ -19,7 +19,10 @@ impl MemberState {
                 self.apply_payments_record(record, history)
             }
             Record::Access(record) => self.apply_access_record(record),
-            Record::Feed(record) => self.apply_feed_record(record, history),
+            Record::Feed(record) => {
+                self.count_forgotten_payments(record);
+                self.apply_feed_record(record, history)
+            }
             Record::Migration(record) => self.apply_migration_record(record),
         }
         self.update_settled_view();

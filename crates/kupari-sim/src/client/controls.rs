@@ -180,7 +180,9 @@ impl Simulation {
                 _,
                 Err(RequestError::AtomicRow(
                     _,
-                    PaymentError::QueueFull | PaymentError::DailyLimit { .. },
+                    PaymentError::QueueFull
+                    | PaymentError::DailyLimit { .. }
+                    | PaymentError::UnverifiableRepeat,
                 )),
             ) => {}
             // A rollback has left only some of the ids in use, so the client pays the others alone.

@@ -171,7 +171,11 @@ impl Simulation {
             let payment = &mut self.groups[group].client.payments[index];
             let view = match answer {
                 Ok(view) => view,
-                Err(PaymentError::QueueFull | PaymentError::DailyLimit { .. }) => None,
+                Err(
+                    PaymentError::QueueFull
+                    | PaymentError::DailyLimit { .. }
+                    | PaymentError::UnverifiableRepeat,
+                ) => None,
                 // The member has yet to learn of the payee's admission.
                 Err(PaymentError::InvalidPayee)
                     if payment.request.payee > self.membership.config.ledger_payee()

@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
+use kupari_client::api::{Currency, ErrorCode, ListedPayment, NewPayment, PaymentCheck, Timestamp};
 use kupari_node::reports::{INVOICE_LIST_KEY, list_invoices};
 use kupari_payment_files::REQUESTED_TIME_KEY;
 use kupari_types::Remittance;
@@ -158,6 +158,16 @@ impl fmt::Display for Preview {
         }
         Ok(())
     }
+}
+
+/// Removes the errors about the token's limits from `checks`, and returns a warning for each. The daily
+/// limit may admit such a row at its submission, so it must count as new, and be checked for duplicates.
+pub fn take_limit_errors(rows: &[Row], checks: &mut [PaymentCheck]) -> Vec<String> {
+    let take_error = |(Row { line, .. }, check): (&Row, &mut PaymentCheck)| {
+        let problem = check.error.take_if(|problem| problem.code == ErrorCode::LimitExceeded)?;
+        Some(format!("line {line} is beyond the token's limits: {}", problem.detail))
+    };
+    rows.iter().zip(checks).filter_map(take_error).collect()
 }
 
 /// Returns a warning for each row that the run will not pay.

@@ -1,5 +1,6 @@
 //! Records what a payee returns of the payments that the member lost with its disks.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kupari_types::{AccountId, Receipt};
@@ -84,7 +85,13 @@ pub(crate) fn refuse_possible_duplicates(
     let duplicates = state.outbox().queue().range(..end_index).filter(|(_, payment)| {
         payment.request.payee == payee && state.is_possible_duplicate(&payment.request)
     });
-    for queue_index in Vec::from_iter(duplicates.map(|(&queue_index, _)| queue_index)) {
+    let mut queue_indexes = BTreeSet::new();
+    for (&queue_index, _) in duplicates {
+        if !queue_indexes.contains(&queue_index) {
+            queue_indexes.extend(state.outbox().list_group_indexes(queue_index));
+        }
+    }
+    for queue_index in queue_indexes {
         // This replaces an earlier decision, which would call the id unpaid.
         step.record(PaymentsRecord::DecideFailure(queue_index, Failure::PossibleDuplicate));
     }

@@ -50,7 +50,10 @@ impl Holds<'_> {
     /// rollback, or by a log entry that was never committed.
     pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
         let request = &self.state.payments.outbox.queue()[&queue_index].request;
-        match self.may_reuse_id(queue_index) || self.state.may_be_unanswered_retry(request) {
+        match self.may_reuse_id(queue_index)
+            || self.state.may_be_unanswered_retry(request)
+            || self.state.is_possible_duplicate(request)
+        {
             true => Failure::PossibleDuplicate,
             false => failure,
         }
@@ -127,9 +130,21 @@ impl MemberState {
 
     /// Returns whether `request` must not fail yet, because the payee's receipt may replace it. A
     /// reconciliation ends that wait, so that a payee that never answers cannot fill the queue.
-    pub(crate) fn is_failure_deferred(&self, request: &PaymentRequest) -> bool {
+    pub(crate) fn is_awaiting_payee(&self, request: &PaymentRequest) -> bool {
         self.may_be_unanswered_retry(request)
             && !self.payments.reconciled_payees.contains(&request.payee)
+    }
+
+    /// Returns whether the decided failure of `request` must not be recorded yet. The rows of an atomic
+    /// group fail together, so each of them waits for every payee.
+    pub(crate) fn is_failure_deferred(&self, request: &PaymentRequest) -> bool {
+        match request.options.get_group() {
+            None => self.is_awaiting_payee(request),
+            Some(_) => self.iter_payees().any(|payee| {
+                self.get_uncovered_amount(Outgoing, payee) > 0
+                    && !self.payments.reconciled_payees.contains(&payee)
+            }),
+        }
     }
 
     /// Returns the queue index of the first payment after the reconciliation of `payee`, if there

@@ -228,22 +228,36 @@ async fn run_is_approved_as_a_whole_on_the_command_line() {
     );
 }
 
-// The tests below are known issues. Each drops its cluster before it asserts, because a panic would keep the directory.
-
 #[tokio::test]
-#[should_panic(expected = "a revoked token of a configuration file can read")]
 async fn revoked_token_of_a_configuration_file_reads_on_no_node() {
     let cluster = Cluster::start_uniform(2).await;
-    let configured = cluster.create_client(MEMBER);
+    let (configured, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
     let admin = create_token(&cluster, create_rules("root", &[Permission::Admin])).await;
+    cluster.wait_until_in_sync(MEMBER).await;
+    cluster.copy_disks(&nodes);
+    let assert_refused = async || {
+        for node in configured.nodes() {
+            // After a restart, this returns once the member has recovered.
+            _ = MemberClient::new(vec![node.clone()], TIMEOUT).call(NodeClient::get_balance).await;
+            for (code, _) in [
+                expect_problem(node.get_balance().await),
+                expect_problem(node.list_members().await),
+                expect_problem(node.get_status().await),
+            ] {
+                assert_eq!(code, ErrorCode::Unauthenticated);
+            }
+        }
+    };
+    // Each node has a valid lease at the revocation.
+    join_all(configured.nodes().iter().map(NodeClient::list_members)).await;
     admin.call(|node| node.revoke_token("devnet")).await.unwrap();
-    let results = join_all(configured.nodes().iter().map(NodeClient::list_members)).await;
-    drop(cluster);
-    assert!(results.iter().all(Result::is_err), "a revoked token of a configuration file can read");
+    assert_refused().await;
+    cluster.roll_back_disks(&nodes);
+    cluster.restart(&nodes).await.unwrap();
+    assert_refused().await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rollback has reset used_daily_minor")]
 async fn rollback_keeps_the_daily_usage_of_saved_payments() {
     let cluster = Cluster::start_uniform(2).await;
     let (admin, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
@@ -257,23 +271,28 @@ async fn rollback_keeps_the_daily_usage_of_saved_payments() {
     cluster.restart_and_wait(&nodes).await;
     assert!(admin.call(|node| node.get_payment("a")).await.unwrap().status.is_saved());
     let tokens = admin.call(NodeClient::list_tokens).await.unwrap();
-    drop(cluster);
-    assert_eq!(tokens[0].used_daily_minor, Some(10), "the rollback has reset used_daily_minor");
+    assert_eq!(tokens[0].used_daily_minor, Some(10));
+    assert!(submit_payment(&client, &request, LONG_WAIT).await.status.is_saved());
+    let request = cluster.create_payment("b", 2, 1);
+    let result = client.call(|node| node.submit_payment(&request, Duration::ZERO)).await;
+    assert_eq!(expect_problem(result).0, ErrorCode::LimitExceeded);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the check has no error for a payment above max_payment_minor")]
 async fn check_reports_a_payment_above_the_limit_of_its_token() {
     let cluster = Cluster::start(4).await;
     let rules = create_rules("erp", &[Permission::Read, Permission::Pay]);
-    let client = create_token(&cluster, NewToken { max_payment_minor: Some(10), ..rules }).await;
-    let requests = [cluster.create_payment("a", 2, 11)];
-    let result = client.call(|node| node.submit_payment(&requests[0], Duration::ZERO)).await;
-    assert_eq!(expect_problem(result).0, ErrorCode::LimitExceeded);
+    let rules = NewToken { max_payment_minor: Some(10), max_daily_minor: Some(25), ..rules };
+    let client = create_token(&cluster, rules).await;
+    let requests = [("a", 10), ("b", 11), ("c", 10), ("c", 10), ("d", 6), ("e", 5)]
+        .map(|(id, amount)| cluster.create_payment(id, 2, amount));
+    submit_payment(&client, &requests[0], LONG_WAIT).await;
     let checks = client.call(|node| node.check_payments(&requests)).await.unwrap();
-    drop(cluster);
-    assert!(
-        checks[0].error.is_some(),
-        "the check has no error for a payment above max_payment_minor"
-    );
+    let codes = Vec::from_iter(checks.iter().map(|check| Some(check.error.as_ref()?.code)));
+    let exceeded = Some(ErrorCode::LimitExceeded);
+    assert_eq!(codes, [None, exceeded, None, None, exceeded, None]);
+    for (request, code) in requests.iter().zip(codes) {
+        let result = client.call(|node| node.submit_payment(request, Duration::ZERO)).await;
+        assert_eq!(result.is_err().then(|| expect_problem(result).0), code);
+    }
 }

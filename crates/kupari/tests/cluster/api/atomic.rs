@@ -70,6 +70,12 @@ async fn group_is_saved_in_one_batch_or_not_at_all() {
             (Some(WaitingOn::Funds), 1)
         );
     }
+    let mut changed = legs.clone();
+    changed[2].memo = "changed".to_owned();
+    for (rows, field) in [(&legs[..2], "payments[0].atomic"), (&changed, "payments[2].memo")] {
+        let result = client.call(|node| node.submit_atomically(rows, Duration::ZERO)).await;
+        assert_eq!(expect_problem(result), (ErrorCode::IdConflict, field.to_owned()));
+    }
     kill_leader(&cluster, MEMBER).await;
     cluster.pay("funds", 2, MEMBER, 1).await;
     let payments = submit_group(&client, &legs, LONG_WAIT).await;
