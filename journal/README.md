@@ -50,6 +50,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)
 - [Domains in the protocol crate](decisions/protocol-domains.md)
+- [Replacing a node key](decisions/replacing-node-keys.md)
 - [Replication between a member's nodes](decisions/replication.md)
 - [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)

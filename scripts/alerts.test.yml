@@ -50,6 +50,18 @@ tests:
           - exp_labels: {job: kupari, severity: critical}
             exp_annotations: {summary: Signed payments are not being certified.}
 
+  - name: a thief pays, and the owner then freezes the key
+    interval: 1m
+    input_series:
+      - {series: 'kupari_key_used_elsewhere{job="kupari", instance="a"}', values: 0 1 0}
+    alert_rule_test:
+      - alertname: KupariKeyUsedElsewhere
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: kupari, instance: a, severity: critical}
+            exp_annotations: {summary: Node a has seen another process pay with its node key.}
+      - {alertname: KupariKeyUsedElsewhere, eval_time: 2m}
+
   - name: the ledger restarts briefly, and later settlement stops
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # Owner keys, and the freeze of a stolen node key
 
-This design is model-checked. The owner key is built, and the freeze and replacement of a node key are not.
+This design is model-checked. [A later entry](replacing-node-keys.md) says where the code differs.
 
 ## The problem
 

@@ -132,6 +132,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The latest ledger block of {{ $labels.instance }} is {{ $value }} intervals old.
+      - alert: KupariKeyUsedElsewhere
+        expr: kupari_key_used_elsewhere == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.instance }} has seen another process pay with its node key.
       - alert: KupariSettlementStalled
         expr: kupari_settlement_stalled == 1
         for: 5m

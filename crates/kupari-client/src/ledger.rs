@@ -108,6 +108,18 @@ impl LedgerClient {
         Ok(height)
     }
 
+    /// Returns what the next request of the owner of `account` needs. It needs no credentials.
+    pub async fn get_owner_status(
+        &self,
+        account: AccountId,
+    ) -> Result<kupari_types::ledger::OwnerStatus, LedgerError> {
+        let request = self.connection.create_get_request("owner").query(&[("account", account.0)]);
+        self.fetch_statement(request, |it: &kupari_types::ledger::OwnerStatus| {
+            it.account == account
+        })
+        .await
+    }
+
     /// Returns the verified Unix time in milliseconds that the ledger's system clock showed during this
     /// call, if `nonce` is random. It needs no credentials.
     pub async fn get_time_ms(&self, nonce: u64) -> Result<u64, LedgerError> {

@@ -64,6 +64,14 @@ pub enum ExecutionError {
     ExpiredRequest(u64),
     #[error("the new owner key is not a valid public key, or is a node key")]
     InvalidOwnerKey,
+    #[error("the node key is also the owner key, so the request must name a new owner key")]
+    SharedOwnerKey,
+    #[error("the new node key is not valid, has been used before, or is the owner key")]
+    InvalidNodeKey,
+    #[error("the account has replaced its node key {0} times, which is the limit")]
+    TooManyKeys(u32),
+    #[error("the node key that signed the transaction is frozen")]
+    FrozenKey,
     #[error("account {0} is not in the committee")]
     NotInCommittee(AccountId),
     #[error("the committee has changed: its version is {expected}, not {found}")]
@@ -251,7 +259,8 @@ impl Contract {
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
         let mut statuses = Vec::with_capacity(transactions.len());
         for AuthenticatedTransaction { id, signed, .. } in transactions {
-            let result = self.execute_transaction(&signed);
+            let result =
+                self.check_sender_key(id, &signed).and_then(|()| self.execute_transaction(&signed));
             let outcome = match &result {
                 Ok(true) => Outcome::Applied { height },
                 Ok(false) => Outcome::Redundant { height },
@@ -267,6 +276,7 @@ impl Contract {
         if !self.state.is_halted {
             self.advance_demands();
             self.finish_seals();
+            self.expire_evidence();
             self.expire_votes();
             self.advance_handover();
             self.return_bonds();

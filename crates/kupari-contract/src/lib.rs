@@ -15,6 +15,7 @@ mod handover;
 mod limits;
 mod memory_ledger;
 mod mempool;
+mod node_keys;
 mod owners;
 mod restore;
 mod seal;

@@ -37,6 +37,9 @@ impl Contract {
                 self.add_votes(account, *committee_version, motions)?
             }
             OwnerAction::Dissolve => self.dissolve_network(account)?,
+            OwnerAction::ChangeNodeKey { owner_key, node_keys } => {
+                self.change_node_key(account, *owner_key, node_keys.as_deref())?
+            }
         }
         let owner = self.state.governance.owners.entry(account).or_default();
         (owner.request_count, owner.latest_request) = (request.serial + 1, digest);
@@ -59,7 +62,11 @@ impl Contract {
         self.state.accounts[account.index()].start_closing(self.state.height, closing_height)
     }
 
-    fn set_owner_key(&mut self, account: AccountId, key: PublicKey) -> Result<(), ExecutionError> {
+    pub(crate) fn set_owner_key(
+        &mut self,
+        account: AccountId,
+        key: PublicKey,
+    ) -> Result<(), ExecutionError> {
         if !self.membership.is_valid_owner_key(key) {
             return Err(ExecutionError::InvalidOwnerKey);
         }

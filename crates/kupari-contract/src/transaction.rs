@@ -23,6 +23,8 @@ pub enum AdmissionError {
     Unsigned,
     #[error("signature is not valid for member {0} of this network")]
     InvalidSignature(AccountId),
+    #[error("the node key of member {0} is frozen")]
+    FrozenKey(AccountId),
     #[error("signature is not by the owner key of account {0}")]
     NotOwner(AccountId),
     #[error("the request has expired, or lacks the account's next serial number")]
@@ -91,6 +93,9 @@ impl AuthenticatedTransaction {
                 check_issuer(sender, &signature)?
             }
             (_, Some((sender, signature))) => {
+                if membership.roster().find_key_version(sender).is_none() {
+                    return Err(AdmissionError::FrozenKey(sender));
+                }
                 if !membership.registry.verifier().verify_signatures(&[(sender, id, signature)]) {
                     return Err(AdmissionError::InvalidSignature(sender));
                 }
@@ -148,6 +153,10 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
         Transaction::Owner(signed) => {
             if let OwnerAction::Vote { motions, .. } = &signed.request.action {
                 check_length(motions, MAX_MOTION_COUNT)?;
+            }
+            if let OwnerAction::ChangeNodeKey { node_keys: Some(keys), .. } = &signed.request.action
+            {
+                check_length(&keys.wrapped_secrets, kupari_types::MAX_WRAPPED_SECRET_COUNT)?;
             }
             let account = signed.request.account;
             let is_known = membership.registry.contains(account);

@@ -36,7 +36,7 @@ use kupari_types::ledger::api::{
     DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer, TimeAnswer,
+    BlockId, HeightAnswer, LedgerSigned, LedgerStatement, OwnerStatus, StatusAnswer, TimeAnswer,
 };
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -99,13 +99,15 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
         file_threads: Arc::new(Semaphore::new(MAX_FILE_THREADS)),
     };
-    // These reveal only the height and the mirror's health, or concern a signed body that the caller already has.
+    // These reveal only the height, an owner's next serial number and the mirror's health,
+    // or concern a signed body that the caller already has.
     let public_routes = Router::new()
         .route("/livez", get(StatusCode::OK))
         .route("/readyz", get(health::get_readiness))
         .route("/metrics", get(health::get_metrics))
         .route("/v1/height", get(get_height))
         .route("/v1/time", get(get_time))
+        .route("/v1/owner", get(get_owner))
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
@@ -157,6 +159,21 @@ async fn get_height(
 ) -> Result<Response, ApiError> {
     let (nonce, height) = (query?.nonce, server.confirm_publication().await?.view.height);
     Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OwnerQuery {
+    account: u32,
+}
+
+async fn get_owner(
+    State(server): ServerState,
+    query: Result<Query<OwnerQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let (account, publication) =
+        (kupari_types::AccountId(query?.account), server.confirm_publication().await?);
+    Ok(create_signed_response(&server.shared, OwnerStatus::new(&publication.view, account)))
 }
 
 async fn get_time(

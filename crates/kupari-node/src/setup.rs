@@ -2,19 +2,24 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::ledger_link::ViewStore;
 use anyhow::{Context, Result, ensure};
+use kupari_client::LedgerClient;
 use kupari_files::read_roster_file;
 use kupari_files::{AddressBook, DenyList, Routes, read_json, read_key_file, write_json};
 use kupari_types::LatestMembership;
-use kupari_types::crypto::SecretKeys;
+use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{AccountId, Digest, Membership};
+use kupari_types::{AccountId, Digest, KeyVersion, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::storage::read_stored_log;
+
+/// How long a node waits for the ledger to list a key that no file on its machine does.
+const KEY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node's identity and network.
 pub struct Setup {
@@ -26,6 +31,8 @@ pub struct Setup {
     pub member: AccountId,
     /// The member's keys.
     pub keys: Arc<SecretKeys>,
+    /// Which of the member's node keys that is.
+    pub key_version: KeyVersion,
     /// The number of the member's nodes, including lost ones.
     pub replica_count: usize,
 }
@@ -84,14 +91,23 @@ impl Setup {
             .find_account(name)
             .with_context(|| format!("member {name:?} is not in {genesis_file}"))?;
 
-        let keys = read_key_file(&config.key_file)?;
-        let record = membership.registry.get_record(member);
-        ensure!(
-            keys.create_member_record(name.clone(), record.deposit_minor, record.bond_minor)
-                == *record,
-            "key file {} does not hold the keys of member {name:?} in {genesis_file}",
-            config.key_file.display()
-        );
+        let keys = Arc::new(read_key_file(&config.key_file)?);
+        let find_version = |membership: &Membership| {
+            let public_key = keys.get_public_key();
+            membership.registry.iter_signing_keys(member).position(|key| *key == public_key)
+        };
+        let create_context = || {
+            format!(
+                "key file {} does not hold the keys of member {name:?} in {genesis_file}, and the \
+                 ledger does not list it as their replacement",
+                config.key_file.display()
+            )
+        };
+        let membership = match find_version(&membership) {
+            Some(_) => membership,
+            None => fetch_membership(&config, &membership, &keys).with_context(create_context)?,
+        };
+        let key_version = find_version(&membership).with_context(create_context)? as KeyVersion;
 
         let addresses = AddressBook::load(&config.address_book_file, &membership)?;
         let replica_count = addresses[member.index()].len();
@@ -107,7 +123,12 @@ impl Setup {
             "lost_replicas contains this node's own replica {}",
             config.replica
         );
-        Ok(Self { config, membership, member, keys: keys.into(), replica_count })
+        Ok(Self { config, membership, member, keys, key_version, replica_count })
+    }
+
+    /// Returns the member's keys, with the secrets of the keys that they replace.
+    pub fn create_signer(&self) -> Arc<dyn Signer> {
+        self.membership.registry.create_signer(self.member, self.key_version, self.keys.clone())
     }
 
     /// Returns the member's nodes that are not declared lost.
@@ -165,6 +186,23 @@ impl Setup {
         self.membership.config.genesis().verify_keys().with_context(create_context)?;
         Ok(Some(NetworkStamp { network_id, replica_count }))
     }
+}
+
+/// Returns `known` with the roster of the ledger, which `keys` read. The caller may be in any runtime, or none.
+fn fetch_membership(
+    config: &Config,
+    known: &Arc<Membership>,
+    keys: &Arc<SecretKeys>,
+) -> Result<Arc<Membership>> {
+    let fetch_view = async {
+        let client = LedgerClient::new(&config.ledger_url, known.clone())?.with_keys(keys.clone());
+        anyhow::Ok(tokio::time::timeout(KEY_LOOKUP_TIMEOUT, client.get_view()).await??)
+    };
+    let run =
+        || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch_view);
+    let view =
+        std::thread::scope(|scope| scope.spawn(run).join().expect("the thread does not panic"))?;
+    Ok(known.with_roster(&view.governance.roster))
 }
 
 /// Returns `known` with the latest roster on this machine: the one beside the genesis file, or the stored view's.

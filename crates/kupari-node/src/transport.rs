@@ -185,6 +185,7 @@ impl Transport {
             membership: LatestMembership::new(membership),
             local,
             replica_count: routes.addresses[local.member.index()].len() as u8,
+            local_key: keys.get_public_key(),
             tls: Tls::new(keys).map_err(io::Error::other)?,
         });
         let (connection_sender, connections) = mpsc::channel(CONNECTION_QUEUE_CAPACITY);
@@ -214,10 +215,14 @@ impl Transport {
 
     /// Accepts links of the accounts in `membership`. [`Transport::set_routes`] then dials them.
     pub fn set_membership(&mut self, membership: &Arc<Membership>) {
-        let account_count = membership.registry.account_count();
+        self.add_accounts(membership.registry.account_count());
+        self.close_frozen_links(membership);
+        self.connector.handshaker.membership.update(membership);
+    }
+
+    fn add_accounts(&mut self, account_count: usize) {
         self.peers.budget.iter().for_each(|budget| budget.add_accounts(account_count));
         self.forwarding.allowances.add_accounts(account_count);
-        self.connector.handshaker.membership.update(membership);
     }
 
     /// Closes the links that `routes` denies, and dials every endpoint without a link at once.

@@ -96,6 +96,11 @@ impl Chain {
         let (membership, state) = (&step.membership, step.state());
         let view_age_ms =
             self.view_age.compute_age_ms(membership, state.ledger().height, step.now_ms());
-        state.get_voter(membership, view_age_ms, step.has_quorum_connected())
+        state.get_voter(
+            membership,
+            view_age_ms,
+            step.has_quorum_connected(),
+            step.has_current_key(),
+        )
     }
 }

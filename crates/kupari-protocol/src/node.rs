@@ -16,7 +16,7 @@ use std::sync::Arc;
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
-use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Roster, Time};
+use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -66,6 +66,8 @@ pub struct NodeStatus {
     pub banned_members: MemberSet,
     /// The accounts that are closing or closed in the latest ledger block that this node knows.
     pub closed_accounts: MemberSet,
+    /// Whether a process outside the member's log has paid with its current node key.
+    pub is_key_used_elsewhere: bool,
     /// The state of replication.
     pub replication: kupari_replication::Status,
     /// The index of the last log entry that this node has applied.
@@ -163,14 +165,7 @@ impl<H: HistoryStore> Node<H> {
             replica: Replica::new(config, stored, now),
             is_standby: false,
             witness: Witness::new(rng.random(), siblings.collect()),
-            witness_caller: WitnessCaller::new(
-                // The epoch comes from a view, but the member's own key may not be in the genesis file.
-                membership.with_roster(
-                    &Roster::default().with_admitted(membership.roster().admitted()).into(),
-                ),
-                options.member,
-                signer.clone(),
-            ),
+            witness_caller: WitnessCaller::new(membership.clone(), options.member, signer.clone()),
             uplink: UplinkMonitor::default(),
             round_trips_ms: Vec::new(),
             forwarder: Forwarder::new(rng.random()),
@@ -200,6 +195,7 @@ impl<H: HistoryStore> Node<H> {
         node.choose_snapshot_threshold(0);
         node.history.truncate(history_end)?;
         node.apply_committed()?;
+        node.witness.set_keys(&node.membership);
         node.follow_membership();
         Ok(node)
     }
@@ -250,6 +246,8 @@ impl<H: HistoryStore> Node<H> {
             (self.options.member, self.membership.registry.account_count());
         let is_peer = |member: AccountId| member != own_id && member.index() < member_count;
         match input {
+            // Its link is about to close.
+            Input::PeerMessage { from, .. } if self.membership.registry.is_key_frozen(from) => {}
             Input::PeerMessage {
                 from,
                 message: PeerMessage::Node(NodeMessage::Failover(message)),
@@ -413,6 +411,7 @@ impl<H: HistoryStore> Node<H> {
         NodeStatus {
             is_leading: self.leader.is_some(),
             leader: self.replica.get_leader(),
+            is_key_used_elsewhere: self.committed.is_key_used_elsewhere(),
             closed_accounts: self.get_latest_ledger_view().iter_closed_accounts().collect(),
             banned_members: self.leader.iter().flat_map(Leader::iter_banned_members).collect(),
             replication: self.get_replication_status(),

@@ -116,6 +116,9 @@ impl Payer {
         if step.state().recovery() == Some(Recovery::Locks) {
             return;
         }
+        if !step.has_current_key() {
+            return self.finish_payments(step, chain, batch_builder);
+        }
         let last_pending = step.state().outbox().pending().last().map(|pending| &pending.header);
         self.signing.take_if(|header| last_pending != Some(header));
         self.resend_remittances(step);
@@ -129,6 +132,16 @@ impl Payer {
         if self.signing.is_none() && self.has_room(step, chain, pacemaker) {
             self.extend_chain(step, chain, pacemaker, batch_builder);
         }
+        self.finish_payments(step, chain, batch_builder);
+    }
+
+    /// Fails the queued payments that can never be paid.
+    fn finish_payments(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        batch_builder: &mut BatchBuilder,
+    ) {
         if !is_account_active(step) {
             self.refuse_queue(step, chain, batch_builder);
         }

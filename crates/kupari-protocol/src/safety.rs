@@ -88,6 +88,8 @@ pub(crate) struct Voter<'a> {
     /// Whether all nodes have restarted, and no quorum has shown yet whether the disks are old.
     pub is_rollback_unchecked: bool,
     pub has_quorum_connected: bool,
+    /// Whether `view` lists the key of this node as the member's current one.
+    pub has_current_key: bool,
     pub released_headers: &'a ReleasedHeaders,
     /// By payer, the highest index at which a batch may have `RemittanceLayout::Sorted`.
     pub sorted_layout_limits: &'a BTreeMap<AccountId, u64>,
@@ -103,6 +105,8 @@ impl Voter<'_> {
             Some("a ledger block younger than half the closing window")
         } else if self.is_rollback_unchecked {
             Some("lock reports from a quorum of members")
+        } else if !self.has_current_key {
+            Some("a ledger block in which this node's key is the member's current one")
         } else {
             None
         }

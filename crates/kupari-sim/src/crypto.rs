@@ -5,13 +5,14 @@
 //! signature. By convention only a [`RecordingSigner`] does, so the checker sees every one.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use kupari_types::crypto::{
     Endorsement, EndorsementKey, PublicKey, SecretKeys, Signature, Signer, Verifier,
 };
-use kupari_types::{AccountId, Digest, MemberRecord, MemberSet};
+use kupari_types::{AccountId, Digest, KeyChange, KeyVersion, MemberRecord, MemberSet};
 
 /// One use of a member's key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,18 +48,39 @@ fn count_operations(update: impl FnOnce(&mut OperationCounts)) {
 /// Signs for one member, and records each message.
 pub(crate) struct RecordingSigner {
     member: AccountId,
+    key_version: KeyVersion,
     key_uses: Mutex<Vec<KeyUse>>,
 }
 
 /// Checks the signatures of [`RecordingSigner`]s.
+#[derive(Clone)]
 pub(crate) struct SimulatedVerifier {
-    pub member_count: usize,
+    member_count: usize,
+    /// The accounts whose first key is frozen, each with the version of its present one.
+    key_versions: BTreeMap<AccountId, Option<KeyVersion>>,
 }
 
-fn compute_tag(member: AccountId, message: &Digest) -> u64 {
+impl SimulatedVerifier {
+    pub fn new(member_count: usize) -> Self {
+        Self { member_count, key_versions: BTreeMap::new() }
+    }
+
+    fn find_tag(&self, signer: AccountId, message: &Digest) -> Option<u64> {
+        let key_version = self.key_versions.get(&signer).copied().unwrap_or(Some(0))?;
+        (signer.index() < self.member_count).then(|| compute_tag(signer, key_version, message))
+    }
+}
+
+fn compute_tag(member: AccountId, key_version: KeyVersion, message: &Digest) -> u64 {
     let mut hasher = DefaultHasher::new();
     (member, message).hash(&mut hasher);
-    hasher.finish()
+    hasher.finish() ^ u64::from(key_version)
+}
+
+/// Returns the version in a placeholder key. An applicant's first key is real, because it signs the application.
+fn get_key_version(key: &PublicKey) -> KeyVersion {
+    let tag = u64::from_le_bytes(key.0.as_chunks().0[0]);
+    if encode_tag(tag) == key.0 { (tag >> 32) as KeyVersion } else { 0 }
 }
 
 fn encode_tag<const N: usize>(tag: u64) -> [u8; N] {
@@ -97,9 +119,24 @@ pub(crate) fn create_member_record(member: AccountId, deposit: u64, bond: u64) -
     }
 }
 
+/// Returns a record with the placeholders of the keys of `member` that have `key_version`.
+#[cfg(test)]
+pub(crate) fn create_key_record(member: AccountId, key_version: KeyVersion) -> MemberRecord {
+    let tag = u64::from(key_version) << 32 | u64::from(member.0);
+    MemberRecord {
+        signing_key: PublicKey(encode_tag(tag)),
+        endorsement_key: EndorsementKey(encode_tag(tag)),
+        ..create_member_record(member, 0, 0)
+    }
+}
+
 impl RecordingSigner {
     pub fn new(member: AccountId) -> Arc<Self> {
-        Arc::new(Self { member, key_uses: Mutex::default() })
+        Self::from_version(member, 0)
+    }
+
+    pub fn from_version(member: AccountId, key_version: KeyVersion) -> Arc<Self> {
+        Arc::new(Self { member, key_version, key_uses: Mutex::default() })
     }
 
     /// Returns the uses of the key since the last call.
@@ -114,24 +151,40 @@ impl RecordingSigner {
 
 impl Signer for RecordingSigner {
     fn derive_secret(&self) -> Digest {
-        Digest(encode_tag(self.member.0.into()))
+        Digest(encode_tag(u64::from(self.key_version) << 32 | u64::from(self.member.0)))
     }
 
     fn sign(&self, message: &Digest) -> Signature {
         self.record(KeyUse::Sign(*message));
-        Signature(encode_tag(compute_tag(self.member, message)))
+        Signature(encode_tag(compute_tag(self.member, self.key_version, message)))
     }
 
     fn endorse(&self, message: &Digest) -> Endorsement {
         self.record(KeyUse::Endorse(*message));
         count_operations(|counts| counts.share_count += 1);
-        Endorsement(encode_tag(compute_tag(self.member, message)))
+        Endorsement(encode_tag(compute_tag(self.member, self.key_version, message)))
     }
 }
 
 impl Verifier for SimulatedVerifier {
     fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
-        Box::new(Self { member_count: self.member_count + records.len() })
+        Box::new(Self::new(self.member_count + records.len()))
+    }
+
+    fn with_keys(&self, changes: &[KeyChange]) -> Box<dyn Verifier> {
+        let get_version = |it: &KeyChange| Some(get_key_version(&it.keys.as_ref()?.signing_key));
+        let key_versions = changes.iter().map(|it| (it.account, get_version(it))).collect();
+        Box::new(Self { key_versions, ..self.clone() })
+    }
+
+    fn verify_with_key(
+        &self,
+        account: AccountId,
+        key: &PublicKey,
+        message: &Digest,
+        signature: &Signature,
+    ) -> bool {
+        signature.0 == encode_tag(compute_tag(account, get_key_version(key), message))
     }
 
     fn verify_keys(&self, _: &MemberRecord) -> Result<(), kupari_types::GenesisError> {
@@ -141,8 +194,7 @@ impl Verifier for SimulatedVerifier {
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         count_operations(|counts| counts.signature_count += items.len() as u64);
         items.iter().all(|(signer, message, signature)| {
-            signer.index() < self.member_count
-                && signature.0 == encode_tag(compute_tag(*signer, message))
+            self.find_tag(*signer, message).map(encode_tag) == Some(signature.0)
         })
     }
 
@@ -153,10 +205,9 @@ impl Verifier for SimulatedVerifier {
         aggregate: &Endorsement,
     ) -> bool {
         count_operations(|counts| counts.pairing_count += 1);
-        let expected = signers.iter().try_fold(0u64, |sum, signer| {
-            let is_member = signer.index() < self.member_count;
-            is_member.then(|| sum.wrapping_add(compute_tag(signer, message)))
-        });
+        let expected = signers
+            .iter()
+            .try_fold(0u64, |sum, signer| Some(sum.wrapping_add(self.find_tag(signer, message)?)));
         !signers.is_empty() && expected.is_some() && expected == decode_tag(aggregate)
     }
 

@@ -32,7 +32,10 @@ impl Simulation {
         let find_linked = |host: HostId| {
             let process = self.hosts[host].process.as_ref()?;
             let has_links = process.is_standby || process.leading_since_ms.is_some();
-            (has_links && self.network.can_connect(sender, host)).then_some(process.id)
+            (has_links
+                && self.network.can_connect(sender, host)
+                && self.can_authenticate(sender, host))
+            .then_some(process.id)
         };
         // The groups after the first of each member are those of Byzantine twins.
         let groups = [&self.groups[to.index()]]
@@ -135,5 +138,6 @@ impl Simulation {
         let &[first, second] = &group[..] else { return true };
         let (host, sibling) = (&self.hosts[host], &self.hosts[first + second - host]);
         sibling.voter_ballot >= host.proposed_record.ballot
+            && host.awaited_key_version.or(sibling.awaited_key_version).is_none()
     }
 }

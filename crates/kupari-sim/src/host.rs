@@ -42,6 +42,8 @@ pub(crate) struct Host {
     pub group: GroupId,
     pub member: AccountId,
     pub replica: ReplicaId,
+    /// The node key with which its next run starts.
+    pub key_version: kupari_types::KeyVersion,
     pub disk: Disk,
     pub backups: Vec<DiskImage>,
     /// The disk may lack writes that it acknowledged, and no sibling has promoted it since.
@@ -52,6 +54,8 @@ pub(crate) struct Host {
     pub proposed_record: WriterRecord,
     /// The latest ballot in which any run of the node was a voter.
     pub voter_ballot: u64,
+    /// The node key, and so the register, under which the node has yet to be a voter.
+    pub awaited_key_version: Option<kupari_types::KeyVersion>,
     pub clock_offset_ms: i64,
     /// Syncs do not complete before this time.
     pub disk_stalled_until_ms: u64,
@@ -73,6 +77,9 @@ pub(crate) struct Process {
     pub next_request_id: RequestId,
     /// The committed index at which the checker last examined the node.
     pub checked_index: u64,
+    pub key_version: kupari_types::KeyVersion,
+    /// The key changes that the node knew when its links were last checked.
+    key_change_count: usize,
     signer: Arc<RecordingSigner>,
     started_ms: u64,
     inbox: Vec<Input>,
@@ -90,11 +97,13 @@ impl Host {
             group,
             member,
             replica,
+            key_version: 0,
             disk: Disk::default(),
             backups: Vec::new(),
             has_lost_writes: false,
             is_stopped: false,
             voter_ballot: 0,
+            awaited_key_version: None,
             proposed_record: WriterRecord::default(),
             clock_offset_ms: 0,
             disk_stalled_until_ms: 0,
@@ -144,16 +153,18 @@ impl Simulation {
             seed: self.rng.random(),
             tuning: self.config.tuning.clone(),
         };
-        // A founder starts from the genesis file alone.
-        let membership = match host.member < self.membership.config.ledger_payee() {
-            true => Arc::new(self.membership.to_genesis()),
-            false => self.membership.clone(),
-        };
-        let signer = RecordingSigner::new(host.member);
+        // A founder with its first key starts from the genesis file alone.
+        let membership =
+            match host.member < self.membership.config.ledger_payee() && host.key_version == 0 {
+                true => Arc::new(self.membership.to_genesis()),
+                false => self.membership.clone(),
+            };
+        let signer = RecordingSigner::from_version(host.member, host.key_version);
+        let keys = membership.registry.create_signer(host.member, host.key_version, signer.clone());
         let DiskImage { log, history, witness_table } = host.disk.durable.clone();
         let now = host.read_clocks(now_ms, now_ms);
         let mut node =
-            Node::new(options, membership, signer.clone(), log, history, now).map_err(|error| {
+            Node::new(options, membership, keys, log, history, now).map_err(|error| {
                 violation!(NodeContract, "{} cannot start: {error}", host.get_name())
             })?;
         node.load_witness_table(witness_table);
@@ -169,6 +180,8 @@ impl Simulation {
             calls: BTreeMap::new(),
             next_request_id: 0,
             checked_index: 0,
+            key_version: host.key_version,
+            key_change_count: 0,
             signer,
             started_ms: now_ms,
             inbox: Vec::new(),
@@ -270,6 +283,10 @@ impl Simulation {
             self.report.increment("fault: stall between two steps");
         }
         let mut key_uses = process.signer.take_key_uses();
+        let key_change_count = process.node.membership().roster().key_changes().len();
+        if std::mem::replace(&mut process.key_change_count, key_change_count) != key_change_count {
+            self.schedule_link_refresh();
+        }
         self.observe_claims(id.host, &effects, &mut key_uses);
         for effect in &effects {
             if let Effect::SendPeer { message: PeerMessage::Aggregation(message), .. } = effect

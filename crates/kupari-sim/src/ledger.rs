@@ -90,7 +90,18 @@ impl Simulation {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);
             if let TransactionOutcome::Rejected { reason, .. } = status.outcome {
-                require!(!is_honest, LoneSettlement, "an honest submission failed: {reason}");
+                // An owner's request may have overtaken the transaction.
+                let is_revoked = [
+                    kupari_contract::ExecutionError::FrozenKey,
+                    kupari_contract::ExecutionError::NeedsOwnerKey,
+                ]
+                .iter()
+                .any(|it| it.to_string() == reason);
+                require!(
+                    !is_honest || is_revoked,
+                    LoneSettlement,
+                    "an honest submission failed: {reason}"
+                );
             }
         }
         self.checker.check_ledger(&executed.view, self.ledger.server.contract().accepted_cut())?;
@@ -105,6 +116,8 @@ impl Simulation {
     pub fn send_ledger_update(&mut self, host: HostId, head_indexes: &[u64]) {
         if let Some(process) = &self.hosts[host].process
             && self.ledger.is_reachable(host)
+            // A frozen key can read only a devnet's ledger.
+            && (self.config.seed.is_multiple_of(2) || self.has_current_key(host))
         {
             let view = self.corrupt_ledger_view(self.hosts[host].member, self.ledger.view());
             let (accepted, signature) =
@@ -142,10 +155,18 @@ impl Simulation {
 
     pub fn send_transaction(&mut self, host: HostId, transaction: Transaction) {
         if self.ledger.is_reachable(host)
+            && self.has_current_key(host)
             && !self.rng.random_bool(self.network.config.loss_probability)
         {
             self.submit_as_member(self.hosts[host].member, transaction);
         }
+    }
+
+    /// Returns whether the ledger accepts the key of the node on `host`.
+    fn has_current_key(&self, host: HostId) -> bool {
+        let host = &self.hosts[host];
+        let key_version = host.process.as_ref().map_or(host.key_version, |it| it.key_version);
+        self.membership.roster().find_key_version(host.member) == Some(key_version)
     }
 
     pub fn sign_transaction(
@@ -153,7 +174,9 @@ impl Simulation {
         sender: AccountId,
         transaction: Transaction,
     ) -> SignedTransaction {
-        let (signer, height) = (RecordingSigner::new(sender), self.ledger.view().height);
+        let key_version = self.membership.roster().find_key_version(sender).unwrap_or(0);
+        let (signer, height) =
+            (RecordingSigner::from_version(sender, key_version), self.ledger.view().height);
         SignedTransaction::sign(&self.membership, sender, signer.as_ref(), height, transaction)
     }
 
@@ -166,6 +189,14 @@ impl Simulation {
         self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
     }
 
+    fn has_valid_signature(&self, signed: &SignedTransaction) -> bool {
+        let (id, verifier) =
+            (signed.compute_id(&self.membership), self.membership.registry.verifier());
+        signed
+            .authorization
+            .is_some_and(|(sender, it)| verifier.verify_signatures(&[(sender, id, it)]))
+    }
+
     pub fn admit_transaction(&mut self, signed: SignedTransaction) -> Outcome {
         if self.ledger.is_down {
             return Ok(());
@@ -173,7 +204,13 @@ impl Simulation {
         if let Transaction::SubmitLocks { batches, .. } = &signed.transaction {
             self.checker.chains.observe_batches(batches);
         }
-        let is_honest = signed.sender().is_some_and(|sender| self.checker.is_honest(sender));
+        // The key may have been frozen while the transaction was in flight.
+        let is_honest = signed.sender().is_some_and(|sender| {
+            let key_changes = self.membership.roster().key_changes();
+            self.checker.is_honest(sender)
+                && (key_changes.iter().all(|change| change.account != sender)
+                    || self.has_valid_signature(&signed))
+        });
         // A pair may lose its compare-and-swap, and a `RequestSeal` may be too early.
         let must_succeed = !matches!(
             signed.transaction,

@@ -109,6 +109,25 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the running nodes on `first` and `second` each hold the key that the other expects.
+    pub fn can_authenticate(&self, first: HostId, second: HostId) -> bool {
+        let has_expected_key = |local: HostId, remote: HostId| {
+            let ([local, remote], member) =
+                ([local, remote].map(|it| &self.hosts[it]), self.hosts[remote].member);
+            let Some((process, remote_process)) =
+                local.process.as_ref().zip(remote.process.as_ref())
+            else {
+                return true;
+            };
+            let expected = match local.member == member {
+                true => Some(process.key_version),
+                false => process.node.membership().roster().find_key_version(member),
+            };
+            expected == Some(remote_process.key_version)
+        };
+        has_expected_key(first, second) && has_expected_key(second, first)
+    }
+
     /// Tells every process which of its connections opened or closed.
     pub fn refresh_links(&mut self) {
         self.network.is_refresh_scheduled = false;
@@ -120,7 +139,9 @@ impl Simulation {
         leaders.sort_by_key(|(_, leading_since_ms)| leading_since_ms);
         for &(id, leading_since_ms) in &running {
             let host = &self.hosts[id.host];
-            let is_reachable = |other: HostId| self.network.can_connect(id.host, other);
+            let is_reachable = |other: HostId| {
+                self.network.can_connect(id.host, other) && self.can_authenticate(id.host, other)
+            };
             let siblings = self.groups[host.group].hosts.iter().filter_map(|&sibling| {
                 let process = self.hosts[sibling].process.as_ref()?;
                 (sibling != id.host && is_reachable(sibling))

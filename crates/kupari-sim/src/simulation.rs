@@ -102,7 +102,7 @@ pub(crate) fn create_membership(config: &Config) -> Arc<Membership> {
         parameters: config.parameters,
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),
     };
-    let verifier = Box::new(SimulatedVerifier { member_count: config.members.len() });
+    let verifier = Box::new(SimulatedVerifier::new(config.members.len()));
     Arc::new(Membership::with_verifier(genesis, verifier).expect("the genesis is valid"))
 }
 

@@ -103,10 +103,11 @@ impl Batch {
         let create_item = |batch: &Self| {
             let message = Header::get_signed_message(membership, &batch.digest);
             let is_allowed = membership.config.genesis().allows_header_format(batch.header());
-            is_allowed.then_some((batch.header().payer, message, batch.signed.signature))
+            let (payer, generation) = (batch.header().payer, batch.header().generation());
+            is_allowed.then_some((payer, generation, message, batch.signed.signature))
         };
         let items: Option<Vec<_>> = batches.into_iter().map(create_item).collect();
-        items.is_some_and(|items| membership.registry.verifier().verify_signatures(&items))
+        items.is_some_and(|items| membership.registry.verify_header_signatures(items))
     }
 }
 

@@ -136,7 +136,7 @@ impl Certificate {
     }
 
     fn verify_all(certificates: &[&Self], membership: &Membership) -> Result<(), CertificateError> {
-        let mut items = Vec::with_capacity(certificates.len());
+        let mut items = BTreeMap::<Epoch, Vec<_>>::new();
         for Self { root, epoch, signers, aggregate, ledger_signature } in certificates {
             if let Some(signature) = ledger_signature {
                 let message = Self::get_ledger_message(membership, root);
@@ -157,9 +157,12 @@ impl Certificate {
                     return Err(CertificateError::NoQuorum { signer_count, quorum_size });
                 }
             }
-            items.push((signers, Self::get_epoch_message(membership, *epoch, root), *aggregate));
+            let message = Self::get_epoch_message(membership, *epoch, root);
+            items.entry(*epoch).or_default().push((signers, message, *aggregate));
         }
-        let is_valid = membership.registry.verifier().verify_aggregates(&items);
+        let is_valid = (items.iter()).all(|(&epoch, items)| {
+            membership.registry.get_epoch_verifier(epoch).verify_aggregates(items)
+        });
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
     }
 }
@@ -371,7 +374,8 @@ impl CertificateVerifier {
                 Header::get_signed_message(&self.membership, &self.check_header(certified)?);
             match certified.certificate.ledger_signature {
                 None if !certified.header.is_seal() => {
-                    items.push((certified.header.payer, message, signature));
+                    let header = &certified.header;
+                    items.push((header.payer, header.generation(), message, signature));
                 }
                 Some(_) if signature == NO_SIGNATURE => {}
                 _ => return Err(CertificateError::InvalidLedgerSignature),
@@ -379,7 +383,7 @@ impl CertificateVerifier {
             certificates.push(certified.certificate.as_ref());
         }
         self.verify_certificates(certificates)?;
-        let is_signed = self.membership.registry.verifier().verify_signatures(&items);
+        let is_signed = self.membership.registry.verify_header_signatures(items);
         is_signed.then_some(()).ok_or(CertificateError::InvalidPayerSignature)
     }
 }

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 
 pub(crate) use self::public_keys::PublicKeys;
-use crate::{AccountId, Digest, Domain, GenesisError, MemberRecord, MemberSet};
+use crate::{
+    AccountId, Digest, Domain, GenesisError, KeyChange, KeyVersion, MemberRecord, MemberSet,
+};
 
 const ENDORSEMENT_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -63,12 +65,21 @@ pub trait Signer: Send + Sync {
     fn sign(&self, message: &Digest) -> Signature;
     /// Returns the BLS signature of `message`.
     fn endorse(&self, message: &Digest) -> Endorsement;
-    /// Returns a value that only the key's holder can compute, and that survives a loss of its data.
+    /// Returns a value that only the key's holder can compute, and that survives a loss of its data
+    /// and a replacement of the key.
     fn derive_secret(&self) -> Digest {
         Digest::compute(
             Domain::MemberSecret,
             &self.sign(&Digest::compute(Domain::MemberSecret, &())),
         )
+    }
+    /// Returns that value, and then the own secrets of the member's later keys up to this one.
+    fn list_secrets(&self) -> Vec<Digest> {
+        vec![self.derive_secret()]
+    }
+    /// Returns which of its account's node keys this is.
+    fn key_version(&self) -> KeyVersion {
+        0
     }
 }
 
@@ -89,6 +100,18 @@ pub trait Verifier: Send + Sync {
     }
     /// Returns a verifier that also knows the accounts with the next ids. `None` is one without keys.
     fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier>;
+    /// Returns a verifier with the keys after `changes`.
+    fn with_keys(&self, changes: &[KeyChange]) -> Box<dyn Verifier>;
+    /// Returns whether `signature` is valid for `key`, which is any key of the account.
+    fn verify_with_key(
+        &self,
+        _account: AccountId,
+        key: &PublicKey,
+        message: &Digest,
+        signature: &Signature,
+    ) -> bool {
+        key.verify(message, signature)
+    }
     /// Checks the keys of a `member` that is not in the genesis file.
     fn verify_keys(&self, member: &MemberRecord) -> Result<(), GenesisError> {
         verify_member_keys(member)

@@ -46,6 +46,7 @@ pub enum Domain {
     LedgerTransferIds = 34,
     GenesisConfirmation = 35,
     LedgerRoster = 36,
+    LedgerOwner = 120,
     OwnerRequest = 37,
     Application = 38,
     Bundle = 40,

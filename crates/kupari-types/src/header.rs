@@ -193,8 +193,9 @@ impl SignedHeader {
     pub fn verify(&self, membership: &Membership) -> bool {
         let message = Header::get_signed_message(membership, &self.header.compute_digest());
         membership.config.genesis().allows_header_format(&self.header)
-            && membership.registry.verifier().verify_signatures(&[(
+            && membership.registry.verify_header_signatures([(
                 self.header.payer,
+                self.header.generation(),
                 message,
                 self.signature,
             )])

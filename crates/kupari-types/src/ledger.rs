@@ -26,11 +26,13 @@ pub use self::application::{
 pub use self::credential::Credential;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::governance::{
-    DEMAND_BLOCK_COUNT, Demand, Governance, MAX_APPLICATION_COUNT, MAX_DEMAND_COUNT, Owner,
-    READY_BLOCK_COUNT, Tally,
+    DEMAND_BLOCK_COUNT, Demand, EvidenceExpiry, Governance, MAX_APPLICATION_COUNT,
+    MAX_DEMAND_COUNT, Owner, READY_BLOCK_COUNT, Tally,
 };
 pub use self::lineage::{BlockId, Lineage};
-pub use self::owner::{MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
+pub use self::owner::{
+    MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, OwnerStatus, SignedOwnerRequest,
+};
 pub use self::settled_head::{SettledHead, SettledHeadQuery};
 pub use self::settlement::{
     DAY_MS, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount,

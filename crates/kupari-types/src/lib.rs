@@ -58,7 +58,8 @@ pub use iso_account::{MAX_ACCOUNT_ID_CHARS, format_account_id};
 pub use log_position::{Position, Term};
 pub use member_set::MemberSet;
 pub use membership::{
-    AccountRegistry, Committee, Epoch, LatestMembership, Membership, NetworkConfig, Roster,
+    AccountRegistry, Committee, Epoch, KeyChange, KeyVersion, LatestMembership, MAX_KEY_VERSION,
+    MAX_WRAPPED_SECRET_COUNT, Membership, NetworkConfig, NodeKeys, Roster,
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use rate::RateLimit;

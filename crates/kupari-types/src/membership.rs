@@ -2,6 +2,7 @@
 
 mod committee;
 mod config;
+mod keys;
 mod latest;
 mod registry;
 mod roster;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 pub use self::committee::Committee;
 pub use self::config::NetworkConfig;
+pub use self::keys::{KeyChange, KeyVersion, MAX_KEY_VERSION, MAX_WRAPPED_SECRET_COUNT, NodeKeys};
 pub use self::latest::LatestMembership;
 pub use self::registry::AccountRegistry;
 pub use self::roster::{Epoch, Roster};
@@ -87,6 +89,11 @@ impl Membership {
         if roster.admitted() != self.roster.admitted() {
             membership.registry = self.founder_registry.with_admitted(roster.admitted());
         }
+        if roster.admitted() != self.roster.admitted()
+            || roster.key_changes() != self.roster.key_changes()
+        {
+            membership.registry = membership.registry.with_key_changes(roster.key_changes());
+        }
         membership.committee = membership.get_current_committee().clone();
         Arc::new(membership)
     }
@@ -106,15 +113,31 @@ impl Membership {
         if genesis.members.len() == MAX_MEMBER_COUNT {
             return Err(GenesisError::MemberCount(MAX_MEMBER_COUNT + 1));
         }
-        if [genesis.ledger_key, genesis.get_issuer_key()].contains(&member.signing_key) {
-            return Err(GenesisError::Duplicate { member: member.name.clone() });
-        }
-        self.registry.verifier().verify_keys(member)
+        self.validate_new_keys(member)
     }
 
-    /// Returns whether only the holder of a secret can sign for `key`, and no node holds that.
+    /// Checks that the keys of `member` are valid, and that nobody has had them.
+    pub fn validate_new_keys(&self, member: &MemberRecord) -> Result<(), GenesisError> {
+        let (genesis, registry) = (self.config.genesis(), &self.registry);
+        let mut endorsement_keys = (registry.iter_firms().map(|(_, it)| it.endorsement_key))
+            .chain(registry.iter_all_replacements().map(|it| it.endorsement_key));
+        if [genesis.ledger_key, genesis.get_issuer_key()].contains(&member.signing_key)
+            || self.is_node_key(member.signing_key)
+            || endorsement_keys.any(|key| key == member.endorsement_key)
+        {
+            return Err(GenesisError::Duplicate { member: member.name.clone() });
+        }
+        registry.verifier().verify_keys(member)
+    }
+
+    fn is_node_key(&self, key: PublicKey) -> bool {
+        self.registry.iter_firms().any(|(_, record)| record.signing_key == key)
+            || self.registry.iter_all_replacements().any(|keys| keys.signing_key == key)
+    }
+
+    /// Returns whether only the holder of a secret can sign for `key`, and no node has held that.
     pub fn is_valid_owner_key(&self, key: PublicKey) -> bool {
-        key.is_valid() && self.registry.iter_firms().all(|(_, record)| record.signing_key != key)
+        key.is_valid() && !self.is_node_key(key)
     }
 
     /// Returns the state in which the ledger opens `account`.

@@ -87,6 +87,11 @@ impl<'a> LedgerSession<'a> {
 
     pub fn for_outsider(args: &'a LedgerArgs, membership: Arc<Membership>) -> Result<Self> {
         let url = args.ledger_url.as_ref().context("--ledger-url is required without --config")?;
+        Self::connect(args, url, membership)
+    }
+
+    /// Returns a session with the ledger at `url` that has no key.
+    pub fn connect(args: &LedgerArgs, url: &'a str, membership: Arc<Membership>) -> Result<Self> {
         let client = LedgerClient::new(url, membership)?;
         Ok(Self { client, url, sender: Sender::Outsider, timeout: args.timeout, stored_view: None })
     }
@@ -104,6 +109,13 @@ impl<'a> LedgerSession<'a> {
 
     pub async fn get_view(&self) -> Result<LedgerView> {
         self.call_ledger(async || self.client.get_current_view(rand::random()).await).await
+    }
+
+    pub async fn get_owner_status(
+        &self,
+        account: AccountId,
+    ) -> Result<kupari_types::ledger::OwnerStatus> {
+        self.call_ledger(async || self.client.get_owner_status(account).await).await
     }
 
     /// Returns the membership of the latest view, and `state` with all of its accounts.

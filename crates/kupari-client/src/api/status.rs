@@ -83,6 +83,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// Why this node or the leader cannot settle. Null if neither knows a reason.
     pub settlement_stall: Option<String>,
+    /// Whether a process outside this member has paid with its node key, and the owner has not frozen that key.
+    #[serde(default)]
+    pub key_used_elsewhere: bool,
     /// The number of members in the network.
     pub member_count: usize,
     /// The number of members that must endorse a payment.

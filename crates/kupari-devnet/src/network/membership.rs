@@ -1,18 +1,18 @@
 //! Changes of a running devnet's membership, through the same transactions as on a real network.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use kupari_client::Sender;
-use kupari_files::{Address, add_addresses, read_key_file, write_roster_file};
+use kupari_files::{Address, add_addresses, create_key_file, read_key_file, write_roster_file};
 use kupari_types::ledger::{
     ApplicationTerms, LedgerView, Motion, OwnerAction, OwnerRequest, Transaction,
 };
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, Membership, NodeKeys};
 
 use super::Devnet;
 use super::create::{ADDRESS_BOOK_FILE, LEDGER_KEY_FILE, create_added_member};
@@ -20,6 +20,9 @@ use crate::Target;
 
 /// Covers a handover that waits for another one, and for a demanded seal.
 const CHANGE_TIMEOUT_BLOCKS: u32 = 120;
+
+/// Beside the node key of a member that has replaced that.
+const OWNER_KEY_FILE: &str = "owner.key";
 
 impl Devnet {
     /// Admits the next member and starts its nodes. Returns a handle that has it, once it pays and endorses.
@@ -90,6 +93,39 @@ impl Devnet {
         self.wait_for_committee(|membership| !membership.committee.contains(account)).await
     }
 
+    /// Replaces the node key of `member`, and restarts its nodes. Returns once it can pay.
+    pub async fn rotate_keys(&self, member: u16) -> anyhow::Result<()> {
+        ensure!(
+            self.options().layout.is_none(),
+            "a devnet over several hosts cannot replace a key"
+        );
+        let nodes = self.resolve_targets(&[Target::Member(member)])?;
+        let (account, (view, membership)) =
+            (self.get_account(member), self.fetch_membership().await?);
+        let (key_file, registry) = (self.get_key_file(member), &membership.registry);
+        // An interrupted call leaves the files that the ledger may list already.
+        let read_or_create =
+            |path: &Path| if path.exists() { read_key_file(path) } else { create_key_file(path) };
+        let next_file = key_file.with_extension("next.key");
+        let (old_keys, keys) = (self.read_keys(member)?, read_or_create(&next_file)?);
+        if registry.find_signing_key(account) != Some(&keys.get_public_key()) {
+            let owner_key =
+                read_or_create(&key_file.with_file_name(OWNER_KEY_FILE))?.get_public_key();
+            let old_version = registry.iter_signing_keys(account).count() as u32 - 1;
+            let secrets =
+                registry.create_signer(account, old_version, Arc::new(old_keys)).list_secrets();
+            let record = keys.create_member_record(String::new(), 0, 0);
+            let action = OwnerAction::ChangeNodeKey {
+                owner_key: Some(owner_key),
+                node_keys: Some(NodeKeys::new(&record, &keys, secrets).into()),
+            };
+            self.execute_as_owner(&view, account, action).await?;
+        }
+        std::fs::rename(&next_file, key_file)?;
+        self.restart(&nodes).await?;
+        self.wait_until_ready(&nodes, self.get_change_timeout()).await
+    }
+
     /// Returns the latest view, and the membership in it.
     pub async fn fetch_membership(&self) -> anyhow::Result<(LedgerView, Arc<Membership>)> {
         let view = self.ledger().get_view().await.context("the ledger does not answer")?;
@@ -116,7 +152,7 @@ impl Devnet {
             .map(drop)
     }
 
-    /// Executes the next request of `account` after `view`. On a devnet, the node key is the owner key.
+    /// Executes the next request of `account` after `view`. On a devnet, the first node key is the owner key.
     async fn execute_as_owner(
         &self,
         view: &LedgerView,
@@ -125,13 +161,15 @@ impl Devnet {
     ) -> anyhow::Result<()> {
         let member =
             account.0 as u16 - u16::from(account > self.membership().config.ledger_payee());
-        let (membership, keys) = (self.membership(), self.read_keys(member)?);
+        let keys = match view.governance.get_owner(account).key {
+            Some(_) => read_key_file(&self.get_key_file(member).with_file_name(OWNER_KEY_FILE))?,
+            None => self.read_keys(member)?,
+        };
+        let membership = self.membership();
         let signed = OwnerRequest::new(membership, view, account, action).sign(membership, &keys);
         let (transaction, timeout) = (Transaction::Owner(signed), self.get_change_timeout());
-        let result = self
-            .ledger()
-            .execute_transaction(Sender::Member(account, &keys), &transaction, timeout)
-            .await;
+        let result =
+            self.ledger().execute_transaction(Sender::Outsider, &transaction, timeout).await;
         result.map(drop).with_context(|| format!("the request of member {account} failed"))
     }
 

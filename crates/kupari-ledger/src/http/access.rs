@@ -65,8 +65,9 @@ impl AccessControl {
     /// Looks the key up at each request, so a credential ends when its key is replaced.
     fn find_reader(&self, credential: &Credential) -> Option<Reader> {
         let (genesis, key) = (self.membership.get().config.genesis(), credential.key);
-        let mut firms = self.membership.get().registry.iter_firms();
-        let member = firms.find(|(_, record)| record.signing_key == key).map(|(member, _)| member);
+        let registry = &self.membership.get().registry;
+        let mut firms = registry.iter_firms().map(|(member, _)| member);
+        let member = firms.find(|&member| registry.find_signing_key(member) == Some(&key));
         let is_known =
             member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
         let is_recent =

@@ -72,9 +72,9 @@ impl IntoResponse for ApiError {
         use AdmissionError::*;
         let (status, code, retryable) = match self {
             Self::Admission(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large", false),
-            Self::Admission(Unsigned | InvalidSignature(_) | NotIssuer | NotOwner(_)) => {
-                (StatusCode::FORBIDDEN, "invalid_signature", false)
-            }
+            Self::Admission(
+                Unsigned | InvalidSignature(_) | FrozenKey(_) | NotIssuer | NotOwner(_),
+            ) => (StatusCode::FORBIDDEN, "invalid_signature", false),
             Self::Admission(StaleReference { .. }) => {
                 (StatusCode::CONFLICT, Problem::STALE_REFERENCE, true)
             }

@@ -94,6 +94,13 @@ async fn collect_status(api: &Api) -> Status {
     if offline_payer_count > 0 {
         warnings.push(format!("the member abstains on {offline_payer_count} offline payers after a rollback; start them before more members are restored, or they may find no quorum on their return"));
     }
+    let key_used_elsewhere = local.node.as_ref().is_some_and(|node| node.is_key_used_elsewhere);
+    if key_used_elsewhere {
+        warnings.push(
+            "a process outside this member has paid with its node key; run kupari member freeze"
+                .to_owned(),
+        );
+    }
     let local_stall = local.node.as_ref().and_then(|node| node.settlement_stall.as_ref());
     let settlement_stall = local_stall.map(ToString::to_string).or(leader_stall);
     warnings
@@ -118,6 +125,7 @@ async fn collect_status(api: &Api) -> Status {
         checks,
         warnings,
         settlement_stall,
+        key_used_elsewhere,
         member_count: membership.committee.member_count(),
         quorum_size: membership.committee.quorum_size(),
         max_safe_outage_seconds: compute_max_safe_outage_seconds(

@@ -174,6 +174,11 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
             status.max_safe_outage_seconds as i64,
         ),
         (
+            "key_used_elsewhere",
+            "1 if another process has paid with the member's node key",
+            status.key_used_elsewhere.into(),
+        ),
+        (
             "settlement_stalled",
             "1 if saved payments are not being settled",
             status.settlement_stall.is_some().into(),

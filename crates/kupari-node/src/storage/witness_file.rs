@@ -30,10 +30,10 @@ pub fn read_witness_table(data_directory: &Path) -> io::Result<WitnessTable> {
     };
     match bytes.split_first_chunk() {
         Some((checksum, table)) if *checksum == crc32fast::hash(table).to_le_bytes() => {
-            // Up to data version 7, the table ended before its committee version. Up to version 5, it
+            // Up to data version 7, the table ended before its committee and key versions. Up to version 5, it
             // also lacked the optional index of its node.
-            let decode_padded = |byte_count| decode(&[table, &[0; 5][..byte_count]].concat());
-            decode(table).or_else(|_| decode_padded(4)).or_else(|_| decode_padded(5))
+            let decode_padded = |byte_count| decode(&[table, &[0; 9][..byte_count]].concat());
+            decode(table).or_else(|_| decode_padded(8)).or_else(|_| decode_padded(9))
         }
         _ => {
             tracing::warn!(path = %path.display(), "ignoring a witness file with a wrong checksum");
@@ -72,7 +72,7 @@ mod tests {
         fs::write(directory.path().join(WITNESS_FILE), bytes).unwrap();
         assert_eq!(
             encode(&read_witness_table(directory.path()).unwrap()),
-            [0, 0, 0, 0, 1, 0, 0, 0, 0, 0]
+            [0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]
         );
     }
 }

@@ -79,6 +79,13 @@ fn encode_envelope(tag: u8, member: AccountId, ciphertext: &[u8]) -> Bytes {
     [&[tag], member.0.to_be_bytes().as_slice(), ciphertext].concat().into()
 }
 
+impl Forwarding {
+    /// Forgets the secret that this member shares with the frozen key of `remote`.
+    pub fn remove_pair(&mut self, remote: AccountId) {
+        self.pairs.remove(&remote);
+    }
+}
+
 impl Transport {
     /// Queues a message for the leader of `to`. Without a link to it, other members carry the message.
     pub fn send_or_forward_message(&mut self, to: AccountId, traffic: Traffic, bytes: Bytes) {

@@ -42,6 +42,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An authenticated connection that is not yet a link.
 pub(super) struct Connection {
     pub remote: NodeId,
+    /// The key that the remote end has proved, which may be frozen by now.
+    pub remote_key: PublicKey,
     pub remote_process: Process,
     /// What the remote end was told.
     pub local_process: Process,
@@ -52,6 +54,7 @@ pub(super) struct Connection {
 pub(super) struct Handshaker {
     pub membership: LatestMembership,
     pub local: NodeId,
+    pub local_key: PublicKey,
     pub replica_count: u8,
     pub tls: Tls,
     pub policy: Mutex<Policy>,
@@ -131,6 +134,10 @@ impl Handshaker {
             Err(Refusal::Denied)
         } else if remote.member != self.local.member && !policy.admits_peers() {
             Err(Refusal::NotLeading)
+        } else if remote.member != self.local.member
+            && self.membership.get().registry.is_key_frozen(remote.member)
+        {
+            Err(Refusal::FrozenKey)
         } else {
             Ok(())
         }
@@ -196,7 +203,8 @@ impl Handshaker {
                 tokio::time::sleep(RESTORED_HELLO_DELAY * slowdown).await;
             }
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
-            let mut stream = self.tls.connect(socket, self.get_key(remote)).await?;
+            let remote_key = self.find_key(remote)?;
+            let mut stream = self.tls.connect(socket, &remote_key).await?;
             stream.write_all(&encode(&(hello, welcome))).await?;
             stream.flush().await?;
             if welcome.has_conflict {
@@ -207,7 +215,7 @@ impl Handshaker {
                 return Err(refusal.into());
             }
             let (local_process, remote_process) = (hello.process, welcome.process);
-            Ok(Connection { remote, remote_process, local_process, stream })
+            Ok(Connection { remote, remote_key, remote_process, local_process, stream })
         };
         self.limit_time(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
     }
@@ -220,7 +228,8 @@ impl Handshaker {
                 Hello::receive(&mut tcp_stream, |hello| self.admit_hello(source, hello)).await?;
             let remote = hello.dialer;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
-            let mut stream = self.tls.accept(socket, self.get_key(remote)).await?;
+            let remote_key = self.find_key(remote)?;
+            let mut stream = self.tls.accept(socket, &remote_key).await?;
             // Siblings share a key, so only this comparison authenticates the two replica indexes.
             if Hello::read_echo(&mut stream).await? != (hello, welcome) {
                 return Err(HandshakeError::AlteredHello);
@@ -236,7 +245,7 @@ impl Handshaker {
                 return Err(refusal.into());
             }
             let (local_process, remote_process) = (welcome.process, hello.process);
-            Ok(Connection { remote, remote_process, local_process, stream })
+            Ok(Connection { remote, remote_key, remote_process, local_process, stream })
         };
         self.limit_time(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
     }
@@ -287,8 +296,17 @@ impl Handshaker {
         }
     }
 
-    fn get_key(&self, remote: NodeId) -> &PublicKey {
-        &self.membership.get().registry.get_record(remote.member).signing_key
+    /// Returns the key that `remote` must hold. Siblings share this node's, even if that is frozen.
+    pub fn find_key(&self, remote: NodeId) -> Result<PublicKey, Refusal> {
+        if remote.member == self.local.member {
+            return Ok(self.local_key);
+        }
+        self.membership
+            .get()
+            .registry
+            .find_signing_key(remote.member)
+            .copied()
+            .ok_or(Refusal::FrozenKey)
     }
 }
 

@@ -78,6 +78,8 @@ pub(super) enum Refusal {
     StillConnected,
     #[error("another process runs with the same identity, so this one is a duplicate")]
     Duplicate,
+    #[error("the member's owner has frozen its node key")]
+    FrozenKey,
 }
 
 /// Why a connection did not become a link.
@@ -89,7 +91,9 @@ pub(super) enum HandshakeError {
     WireVersion(u16),
     #[error("refused: {0}")]
     Refused(#[from] Refusal),
-    #[error("the TLS key is not the member's signing_key in the genesis file")]
+    #[error(
+        "the TLS key is not the member's signing_key in the genesis file, or its latest replacement"
+    )]
     WrongKey,
     #[error("the hello inside TLS differs from the plaintext hello")]
     AlteredHello,

@@ -9,6 +9,7 @@ use tracing::{debug, info};
 
 use super::endpoint::EndpointState;
 use super::handshake::Connection;
+use super::hello::Refusal;
 use super::leader_hints::LeaderHints;
 use super::link::LinkId;
 use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
@@ -17,7 +18,9 @@ impl Transport {
     pub(super) fn open_link(&mut self, connection: Connection) {
         let (remote, handshaker) = (connection.remote, &self.connector.handshaker);
         // The policy may have changed during the handshake.
-        if handshaker.admit_node(remote).is_err() {
+        if handshaker.admit_node(remote).is_err()
+            || handshaker.find_key(remote) != Ok(connection.remote_key)
+        {
             return;
         }
         let process_id = connection.remote_process.id;
@@ -106,6 +109,27 @@ impl Transport {
                 self.close_link(endpoint, id, &error);
             }
         }
+    }
+
+    /// Takes `membership` if it has new key changes, closes the links of those keys, and dials their replacements.
+    pub fn close_frozen_links(&mut self, membership: &std::sync::Arc<kupari_types::Membership>) {
+        let latest = &self.connector.handshaker.membership;
+        let known_count = latest.get().roster().key_changes().len();
+        let Some(changes @ [_, ..]) = membership.roster().key_changes().get(known_count..) else {
+            return;
+        };
+        self.add_accounts(membership.registry.account_count());
+        self.connector.handshaker.membership.update(membership);
+        for change in changes {
+            let (endpoint, error) =
+                (Endpoint::Peer(change.account), io::Error::other(Refusal::FrozenKey));
+            let links = self.endpoints.get(&endpoint).into_iter().flat_map(|state| &state.links);
+            for id in Vec::from_iter(links.map(|link| link.id)) {
+                self.close_link(endpoint, id, &error);
+            }
+            self.forwarding.remove_pair(change.account);
+        }
+        self.restart_all_dialers();
     }
 
     /// Closes the links that are no longer admitted, and restarts all dialers.

@@ -53,6 +53,13 @@ pub(crate) const BUNDLE_BYTE_LIMITS: ShareLimits = ShareLimits {
     spare_per_second: 2 << 20,
 };
 
+/// Returns whether an honest sender may know another key for `header`, because one of the two lacks a block.
+fn is_key_uncertain(step: &Step, header: &Header) -> bool {
+    let Header { payer, .. } = *header;
+    !step.state().ledger().has_started_generation(payer, header.generation())
+        || step.membership.registry.find_first_epoch(payer, header.generation()).is_none()
+}
+
 pub(crate) struct Aggregator {
     /// The submissions of this step, with their senders.
     unverified: Vec<(AccountId, Arc<Batch>)>,
@@ -68,11 +75,14 @@ pub(crate) struct Aggregator {
     next_solo_bundle_ms: u64,
     next_collectors_ms: u64,
     has_collectors: bool,
+    /// The number of key changes under which `queue` is verified.
+    key_change_count: usize,
 }
 
 impl Aggregator {
     pub fn new(step: &Step) -> Self {
         Self {
+            key_change_count: step.membership.roster().key_changes().len(),
             unverified: Vec::new(),
             queue: SubmissionQueue::new(step.membership.registry.account_count()),
             unanswered: BTreeMap::new(),
@@ -136,6 +146,10 @@ impl Aggregator {
     /// Queues the submissions whose signatures are valid. One batch verification takes a third of
     /// the time of single ones, so an aggregator that falls behind a wave catches up.
     fn verify_submissions(&mut self, step: &mut Step, chain: &mut Chain) {
+        // A frozen key may have signed for the generation after its seal.
+        let key_changes = step.membership.roster().key_changes();
+        let known_count = std::mem::replace(&mut self.key_change_count, key_changes.len());
+        key_changes.iter().skip(known_count).for_each(|it| self.queue.remove_chain(it.account));
         let submissions = std::mem::take(&mut self.unverified);
         let batches = submissions.iter().map(|(_, batch)| batch.as_ref());
         let are_all_valid = Batch::verify_signatures(&step.membership, batches);
@@ -148,7 +162,7 @@ impl Aggregator {
                 if self.queue.insert_batch(step, chain, from, batch) && from == payer {
                     self.unanswered.insert(payer, index);
                 }
-            } else {
+            } else if !is_key_uncertain(step, batch.header()) {
                 step.ban(from, "invalid payer signature");
             }
         }

@@ -53,6 +53,10 @@ impl SubmissionQueue {
         self.chains.values().flat_map(BTreeMap::values).all(|queued| queued.is_sent)
     }
 
+    pub fn remove_chain(&mut self, payer: AccountId) {
+        self.chains.remove(&payer);
+    }
+
     pub fn count_waiting_payers(&self) -> usize {
         self.chains.values().filter(|chain| chain.values().any(|queued| !queued.is_sent)).count()
     }

@@ -24,6 +24,8 @@ pub(crate) struct Preverifier {
     is_examination_due: bool,
     /// The valid signatures of the latest such task, by the digest of the header.
     signatures: HashMap<Digest, Signature>,
+    /// The number of key changes that the latest task knew. Another one may invalidate its signatures.
+    key_change_count: usize,
 }
 
 impl Preverifier {
@@ -32,6 +34,10 @@ impl Preverifier {
     }
 
     pub fn start_task(&mut self, step: &mut Step, subject: Subject) {
+        let key_change_count = step.membership.roster().key_changes().len();
+        if std::mem::replace(&mut self.key_change_count, key_change_count) != key_change_count {
+            self.signatures.clear();
+        }
         let subject = self.running.insert(subject.into()).clone();
         let verification = Verification { membership: step.membership.clone(), subject };
         step.effects.push(TaskInput::Verify(verification).into());
@@ -80,8 +86,10 @@ impl Preverifier {
         step: &Step,
         batches: impl Iterator<Item = &'a Batch>,
     ) -> bool {
-        let is_unverified =
-            |batch: &&Batch| self.signatures.get(batch.digest()) != Some(&batch.signed().signature);
+        let is_outdated = self.key_change_count != step.membership.roster().key_changes().len();
+        let is_unverified = |batch: &&Batch| {
+            is_outdated || self.signatures.get(batch.digest()) != Some(&batch.signed().signature)
+        };
         Batch::verify_signatures(&step.membership, batches.filter(is_unverified))
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct ChainState {
     pub forgotten_end_sequence: u64,
     /// The signatures of the pending batches below the member's next head, until the next record applies it.
     pub ancestor_signatures: Vec<Signature>,
+    /// The latest generation with a certified header of the member that none of its nodes has built.
+    pub foreign_generation: Option<kupari_types::Generation>,
 }
 
 impl Section for ChainState {
@@ -90,6 +92,7 @@ impl ChainState {
             accepted_heads: BTreeMap::new(),
             forgotten_end_sequence: 0,
             ancestor_signatures: Vec::new(),
+            foreign_generation: None,
         }
     }
 

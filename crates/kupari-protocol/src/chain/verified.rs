@@ -130,7 +130,10 @@ impl VerifiedShares {
     ) -> bool {
         let message = Certificate::get_epoch_message(membership, self.epoch, &self.root);
         let is_valid = !signers.iter().any(|signer| self.signers.contains(signer))
-            && membership.registry.verifier().verify_aggregate(signers, &message, &sum);
+            && membership
+                .registry
+                .get_epoch_verifier(self.epoch)
+                .verify_aggregate(signers, &message, &sum);
         if is_valid {
             signers.iter().for_each(|signer| _ = self.signers.insert(signer));
             self.sums.push(sum);

@@ -51,7 +51,10 @@ impl WitnessRound {
 }
 
 pub(crate) struct WitnessCaller {
+    /// As of the latest view, which may precede the member's key.
     membership: Arc<Membership>,
+    /// Verifies the member's own signatures.
+    key_membership: Arc<Membership>,
     member: AccountId,
     signer: Arc<dyn Signer>,
     /// The highest ballot and record that earlier committees have left on the ledger. Each quorum includes them.
@@ -69,7 +72,8 @@ pub(crate) struct WitnessCaller {
 impl WitnessCaller {
     pub fn new(membership: Arc<Membership>, member: AccountId, signer: Arc<dyn Signer>) -> Self {
         Self {
-            membership,
+            membership: membership.to_genesis().into(),
+            key_membership: membership,
             member,
             signer,
             inherited: Default::default(),
@@ -86,8 +90,11 @@ impl WitnessCaller {
         if membership.get_committee_version() != self.membership.get_committee_version() {
             let promised = view.governance.promised_ballots.get(&self.member).copied();
             let record = view.get_account(self.member).writer_record;
-            (self.inherited, self.round) =
-                ((promised.unwrap_or(0).max(record.ballot), record), None);
+            let key_version = view.governance.roster.find_key_version(self.member);
+            if key_version == Some(self.signer.key_version()) {
+                self.inherited = (promised.unwrap_or(0).max(record.ballot), record);
+            }
+            self.round = None;
         }
         self.membership = membership.clone();
     }
@@ -133,7 +140,7 @@ impl WitnessCaller {
             if ballot <= round.promised && record <= round.record {
                 continue;
             }
-            if !signed.verify(&self.membership, self.member) {
+            if !signed.verify(&self.key_membership, self.member) {
                 round.forgers.insert(from);
                 return None;
             }
@@ -151,7 +158,7 @@ impl WitnessCaller {
     pub fn find_new_record(&mut self, from: AccountId, register: Register) -> Option<WriterRecord> {
         let signed = register.iter_requests().max_by_key(SignedRequest::get_record)?;
         let record = signed.get_record().filter(|&record| record > self.highest_record)?;
-        if self.record_forgers.contains(from) || !signed.verify(&self.membership, self.member) {
+        if self.record_forgers.contains(from) || !signed.verify(&self.key_membership, self.member) {
             self.record_forgers.insert(from);
             return None;
         }
@@ -164,7 +171,7 @@ impl WitnessCaller {
         if signed.header.index <= self.highest_header_index || self.record_forgers.contains(from) {
             return false;
         }
-        if signed.header.payer != self.member || !signed.verify(&self.membership) {
+        if signed.header.payer != self.member || !signed.verify(&self.key_membership) {
             self.record_forgers.insert(from);
             return false;
         }

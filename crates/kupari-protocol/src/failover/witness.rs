@@ -17,13 +17,17 @@
 //! Once a node has seen the committee start to change, every reply that it takes part in is partial. The
 //! member's report on the handover has the registers of at least half its nodes from after that, and so
 //! every request that got a complete reply.
+//!
+//! Each node key has a register of its own, which replaces the earlier key's. A thief may have filled that
+//! with the highest ballot. No later key's request is stored unverified, so the thief cannot do so again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Exclusion, WitnessRequest};
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{AccountId, Membership, RateLimit, SignedHeader};
+use kupari_types::{AccountId, KeyVersion, Membership, RateLimit, SignedHeader};
 
 use super::create_send;
 use crate::message::{FailoverMessage, Register, SignedRequest, WitnessMessage};
@@ -45,9 +49,15 @@ pub struct WitnessTable {
     pub(crate) replica: Option<ReplicaId>,
     /// The highest committee version whose handover this node or a sibling has seen start.
     next_version: u32,
+    /// The key version of each register, unless that is 0.
+    key_versions: BTreeMap<AccountId, KeyVersion>,
 }
 
 impl WitnessTable {
+    fn get_key_version(&self, member: AccountId) -> KeyVersion {
+        self.key_versions.get(&member).copied().unwrap_or(0)
+    }
+
     /// Returns the highest record of `member` in the table, if there is one.
     pub fn get_record(&self, member: AccountId) -> Option<WriterRecord> {
         self.registers.get(&member)?.iter_requests().filter_map(|signed| signed.get_record()).max()
@@ -56,6 +66,8 @@ impl WitnessTable {
 
 pub(crate) struct Witness {
     table: WitnessTable,
+    /// Has the members' current keys.
+    membership: Option<Arc<Membership>>,
     boot_id: u64,
     siblings: Vec<ReplicaId>,
     /// The siblings whose copies this process has not merged.
@@ -91,6 +103,7 @@ impl Witness {
     pub fn new(boot_id: u64, siblings: Vec<ReplicaId>) -> Self {
         Self {
             table: WitnessTable::default(),
+            membership: None,
             boot_id,
             unmerged_siblings: siblings.clone(),
             is_merged: siblings.is_empty(),
@@ -165,6 +178,19 @@ impl Witness {
         self.stop_committees(membership.get_next_committee_version());
     }
 
+    /// Takes the latest keys that this node knows.
+    pub fn set_keys(&mut self, membership: &Arc<Membership>) {
+        self.membership = Some(membership.clone());
+    }
+
+    /// Returns the version of the current key of `member`, unless `signed` cannot be stored under it.
+    fn find_key_version(&self, member: AccountId, signed: &SignedRequest) -> Option<KeyVersion> {
+        let Some(membership) = &self.membership else { return Some(0) };
+        let version = membership.roster().find_key_version(member)?;
+        let is_valid = version == 0 || signed.verify(membership, member);
+        (is_valid && version >= self.table.get_key_version(member)).then_some(version)
+    }
+
     fn stop_committees(&mut self, next_version: u32) {
         if next_version > self.table.next_version {
             (self.table.next_version, self.next_fetch_ms) = (next_version, 0);
@@ -223,11 +249,13 @@ impl Witness {
         if !self.request_limits.entry(member).or_insert(REQUEST_LIMIT).try_acquire(now_ms) {
             return;
         }
-        let (request, register) = (signed.request, self.merge_requests(member, [signed]));
+        let Some(key_version) = self.find_key_version(member, &signed) else { return };
+        let (request, register) =
+            (signed.request, self.merge_requests(member, key_version, [signed]));
         let is_sole_writer = self.table.is_sole_writer || self.is_registered_writer;
         if self.siblings.len() <= 1 && (self.is_merged || is_sole_writer) {
             let reply =
-                self.create_reply(request, self.siblings.is_empty(), register, latest_header);
+                self.create_reply(request, self.siblings.is_empty(), register.1, latest_header);
             self.send_when_durable(create_send(member, reply));
         }
         let store = WitnessMessage::Store { boot_id: self.boot_id, member, request, register };
@@ -249,7 +277,9 @@ impl Witness {
                 let answer = WitnessMessage::Registers {
                     nonce,
                     next_version: self.table.next_version,
-                    registers: self.table.registers.clone().into_iter().collect(),
+                    registers: (self.table.registers.iter())
+                        .map(|(&member, &it)| (member, (self.table.get_key_version(member), it)))
+                        .collect(),
                     is_merged: self.is_merged,
                     has_partner_table: self.has_partner_table,
                 };
@@ -270,7 +300,7 @@ impl Witness {
                     self.sibling_version = self.sibling_version.max(next_version);
                 }
                 for (member, register) in registers {
-                    self.merge_requests(member, register.iter_requests());
+                    self.merge_requests(member, register.0, register.1.iter_requests());
                 }
                 self.unmerged_siblings.retain(|&sibling| sibling != from);
                 let is_from_partner =
@@ -281,7 +311,7 @@ impl Witness {
             }
             _ if self.exclusion.is_some_and(|exclusion| exclusion.replica == from) => {}
             WitnessMessage::Store { boot_id, member, request, register } if self.is_merged => {
-                let register = self.merge_requests(member, register.iter_requests());
+                let register = self.merge_requests(member, register.0, register.1.iter_requests());
                 let next_version = self.table.next_version;
                 let answer =
                     WitnessMessage::Stored { boot_id, next_version, member, request, register };
@@ -290,9 +320,9 @@ impl Witness {
             WitnessMessage::Stored { boot_id, next_version, member, request, register }
                 if boot_id == self.boot_id =>
             {
-                let register = self.merge_requests(member, register.iter_requests());
+                let register = self.merge_requests(member, register.0, register.1.iter_requests());
                 self.stop_committees(next_version);
-                let reply = self.create_reply(request, true, register, latest_header);
+                let reply = self.create_reply(request, true, register.1, latest_header);
                 self.send_when_durable(create_send(member, reply));
             }
             _ => {}
@@ -328,16 +358,26 @@ impl Witness {
         self.iter_awaited_siblings().next().map_or(u64::MAX, |_| self.next_fetch_ms)
     }
 
+    /// Adds `requests`, unless the register is of a later key than `key_version`.
     fn merge_requests(
         &mut self,
         member: AccountId,
+        key_version: KeyVersion,
         requests: impl IntoIterator<Item = SignedRequest>,
-    ) -> Register {
+    ) -> (KeyVersion, Register) {
+        let stored_version = self.table.get_key_version(member);
         let register = self.table.registers.entry(member).or_default();
+        if key_version < stored_version {
+            return (stored_version, *register);
+        }
+        if key_version > stored_version {
+            *register = Register::default();
+            self.table.key_versions.insert(member, key_version);
+        }
         for signed in requests {
             self.version += u64::from(register.add_request(signed));
         }
-        *register
+        (key_version, *register)
     }
 
     fn send_when_durable(&mut self, effect: Effect) {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::WitnessRequest;
 use kupari_types::ledger::ReplicaId;
 pub use kupari_types::ledger::SignedRequest;
-use kupari_types::{AccountId, SignedHeader};
+use kupari_types::{AccountId, KeyVersion, SignedHeader};
 
 /// A message between any two connected nodes of different members, whether or not they lead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,21 +43,24 @@ pub enum WitnessMessage {
     Registers {
         nonce: u64,
         next_version: u32,
-        registers: Vec<(AccountId, Register)>,
+        registers: Vec<(AccountId, VersionedRegister)>,
         is_merged: bool,
         has_partner_table: bool,
     },
     /// Asks the recipient to merge the `register` of `member`, which includes `request`.
-    Store { boot_id: u64, member: AccountId, request: WitnessRequest, register: Register },
+    Store { boot_id: u64, member: AccountId, request: WitnessRequest, register: VersionedRegister },
     /// The result of that, once it is durable.
     Stored {
         boot_id: u64,
         next_version: u32,
         member: AccountId,
         request: WitnessRequest,
-        register: Register,
+        register: VersionedRegister,
     },
 }
+
+/// A register with the version of the node key that has signed its requests.
+pub type VersionedRegister = (KeyVersion, Register);
 
 /// What a witness keeps of one member's requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -84,7 +84,10 @@ impl<H: HistoryStore> Node<H> {
         let Some(account) = view.accounts.get(self.options.member.index()) else { return };
         let record = account.writer_record;
         self.follow_view(view);
-        self.replica.handle_ledger_block(self.now, view.height, record);
+        // Each node key has a register of its own.
+        if self.has_current_key(&view.governance.roster) {
+            self.replica.handle_ledger_block(self.now, view.height, record);
+        }
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
             leader.handle_ledger_update(&update, &self.ledger_clock);

@@ -45,23 +45,31 @@ impl<H: HistoryStore> Node<H> {
 
     fn follow_roster(&mut self, roster: &Arc<Roster>) {
         if roster.is_later_than(self.membership.roster()) {
+            let key_changes = roster.key_changes().iter();
+            for change in key_changes.skip(self.membership.roster().key_changes().len()) {
+                let (account, is_replaced) = (change.account, change.keys.is_some());
+                tracing::info!(%account, is_replaced, "a node key is frozen");
+            }
             self.membership = self.membership.with_roster(roster);
             self.watcher.set_membership(&self.membership);
+            self.witness.set_keys(&self.membership);
         }
     }
 
-    /// Takes a peer's `roster`, if the ledger has signed it and it has an unknown account.
+    /// Takes a peer's `roster`, if the ledger has signed it and it has an unknown account or key.
     pub(super) fn handle_roster(&mut self, roster: &Arc<Roster>) {
-        let has_new_account = roster.admitted().len() > self.membership.roster().admitted().len();
-        if has_new_account && roster.verify(&self.membership.config) {
+        let known = self.membership.roster();
+        let has_news = roster.admitted().len() > known.admitted().len()
+            || roster.key_changes().len() > known.key_changes().len();
+        if has_news && roster.verify(&self.membership.config) {
             self.follow_roster(roster);
         }
     }
 
-    /// Tells `peer` of the accounts that are not in the genesis file.
+    /// Tells `peer` of the accounts and keys that are not in the genesis file.
     pub(super) fn send_roster(&mut self, peer: AccountId) {
         let roster = self.membership.roster();
-        if !roster.admitted().is_empty() {
+        if !roster.admitted().is_empty() || !roster.key_changes().is_empty() {
             let message = PeerMessage::Node(NodeMessage::Roster(roster.clone()));
             self.effects.push_back(Effect::SendPeer { to: peer, message });
         }
@@ -76,6 +84,11 @@ impl<H: HistoryStore> Node<H> {
         {
             handover.witness_requests = self.witness.list_final_requests().map(|it| (epoch, it));
         }
+    }
+
+    /// Returns whether `roster` lists the key of this node as the member's current one.
+    pub(super) fn has_current_key(&self, roster: &Roster) -> bool {
+        roster.find_key_version(self.options.member) == Some(self.signer.key_version())
     }
 
     /// Returns whether the leader was built for another committee or for fewer accounts.

@@ -133,8 +133,16 @@ impl<'a> Voter<'a> {
             Err(Refusal::Objections(layout_objections))
         } else {
             let root = MerkleTree::compute_root(batches.iter().map(|batch| *batch.digest()));
-            Ok(EndorsementPermit { root, epochs: self.list_signed_epochs(), new_locks })
+            let key_epochs = batches.iter().filter_map(|it| self.find_first_epoch(it.header()));
+            let epochs = (self.list_signed_epochs())
+                .map(|epochs| key_epochs.fold(*epochs.start(), Epoch::max)..=*epochs.end());
+            Ok(EndorsementPermit { root, epochs, new_locks })
         }
+    }
+
+    /// Returns the first epoch whose roster is certain to have the key of `header`.
+    fn find_first_epoch(&self, header: &Header) -> Option<Epoch> {
+        self.membership.registry.find_first_epoch(header.payer, header.generation())
     }
 
     /// Returns whether no batch of `payer` may be locked yet. It could otherwise fill the history with
@@ -304,13 +312,14 @@ impl<'a> Voter<'a> {
             Ordering::Greater => return Validation::Behind,
             _ => return Validation::Sealed,
         }
-        // A certified head proves that the block which it names exists.
-        let is_block_seen =
-            header.block_height <= self.view.height.max(self.cut.get_block_height(payer));
+        // A head that names the block is not enough. The block may freeze this node's key, and the
+        // member's new nodes then rely on the old ones to endorse nothing that names it.
+        let is_block_seen = header.block_height <= self.view.height;
+        let has_key = self.find_first_epoch(header).is_some_and(|it| it <= self.membership.epoch());
         let is_funded = header.outflow <= self.get_outflow_limit(payer);
         let is_in_window =
             ancestors.is_empty() || chain.contested_by.is_none() && fits_window(ancestors, batch);
-        if !is_block_seen || !is_funded || !is_in_window {
+        if !is_block_seen || !has_key || !is_funded || !is_in_window {
             Validation::Behind
         } else if lock.is_some() {
             Validation::Known

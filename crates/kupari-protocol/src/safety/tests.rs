@@ -59,6 +59,7 @@ impl Fixture {
             abstention,
             is_rollback_unchecked: false,
             has_quorum_connected: true,
+            has_current_key: true,
             released_headers,
             sorted_layout_limits,
         }
@@ -322,6 +323,9 @@ fn next_generation_waits_for_the_block_that_ends_the_seal() {
     let skip = fixture.create_skip(0);
     assert_eq!(fixture.endorse(&skip), Err(Refusal::Behind));
     fixture.account_mut().seal = None;
+    // The head names the same block as the skip, but only a view shows whether that froze a key.
+    assert_eq!(fixture.endorse(&skip), Err(Refusal::Behind));
+    fixture.view.height = HEIGHT + 1;
     assert_eq!(fixture.endorse(&skip), Ok(()));
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Step {
     pub clock: IntervalClock,
     pub working: WorkingState,
     pub gate: Gate,
+    /// The secrets of the member's node keys, oldest first.
+    pub secrets: Vec<kupari_types::Digest>,
 
     pub peers: Peers,
 
@@ -67,6 +69,7 @@ impl Step {
 
             peers: Peers::new(&membership, member),
             working: WorkingState::new(state, uncommitted_entries, gate.derive_secret()),
+            secrets: gate.list_secrets(),
             effects: Vec::new(),
             loopback: VecDeque::new(),
 
@@ -82,6 +85,11 @@ impl Step {
 
     pub fn state(&self) -> &MemberState {
         self.working.state()
+    }
+
+    /// Returns whether the observed view lists the key of this node as the member's current one.
+    pub fn has_current_key(&self) -> bool {
+        self.membership.roster().find_key_version(self.member) == Some(self.gate.key_version())
     }
 
     pub fn chain_version(&self) -> u64 {

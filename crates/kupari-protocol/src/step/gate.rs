@@ -106,6 +106,14 @@ impl Gate {
         self.signer.derive_secret()
     }
 
+    pub fn list_secrets(&self) -> Vec<Digest> {
+        self.signer.list_secrets()
+    }
+
+    pub fn key_version(&self) -> kupari_types::KeyVersion {
+        self.signer.key_version()
+    }
+
     /// Signs a bundle's `notice` without a commit. It binds the member to nothing, and is no evidence.
     pub fn sign_notice(&self, membership: &Membership, notice: &impl BorshSerialize) -> Signature {
         self.signer.sign(&Digest::compute(
@@ -197,7 +205,11 @@ impl Gate {
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, permit } => {
                 let root = permit.root();
-                let epochs = permit.iter_epochs().filter(|&it| membership.is_endorser(it, member));
+                let key_version = Some(self.signer.key_version());
+                let epochs = permit.iter_epochs().filter(|&epoch| {
+                    membership.is_endorser(epoch, member)
+                        && membership.roster().find_epoch_key_version(member, epoch) == key_version
+                });
                 let create_share = |epoch| {
                     let message = Certificate::get_epoch_message(membership, epoch, &root);
                     (epoch, self.signer.endorse(&message))

@@ -73,9 +73,14 @@ impl Simulation {
             && self.has_witnessed_claim(signer);
         let required_count = if is_sole_writer { 1 } else { hosts.clone().count() / 2 + 1 };
         // The log has a built header whole. A lock omits some fields, but has the payer's signature.
-        let signed =
-            header.clone().sign(&self.membership, RecordingSigner::new(header.payer).as_ref());
-        let patterns = [&encode(header)[..], &signed.signature.0];
+        let key_count = self.membership.registry.iter_signing_keys(header.payer).count();
+        let sign_header = |key_version| {
+            let signer = RecordingSigner::from_version(header.payer, key_version);
+            header.clone().sign(&self.membership, signer.as_ref()).signature.0.to_vec()
+        };
+        let patterns =
+            Vec::from_iter((0..key_count as u32).map(sign_header).chain([encode(header)]));
+        let patterns = Vec::from_iter(patterns.iter().map(Vec::as_slice));
         // A lost disk may have acknowledged the record before.
         let has_header = |host: &&Host| host.has_lost_writes || host.disk.contains_any(&patterns);
         let has_passed_header = |host: &&Host| {
@@ -105,6 +110,7 @@ impl Simulation {
             host.disk.durable.log.entries.last().filter(|_| status.replication.is_voter)
         {
             host.voter_ballot = entry.term.ballot;
+            host.awaited_key_version.take_if(|version| *version <= process.key_version);
         }
         if !self.checker.is_honest(member) {
             return Ok(());
@@ -113,6 +119,11 @@ impl Simulation {
         {
             return Err(violation!(NodeContract, "member {member} banned honest member {peer}"));
         }
+        require!(
+            !status.is_key_used_elsewhere || !self.checker.is_intact(member),
+            NodeContract,
+            "member {member} raised a false alarm about its key"
+        );
         let checked_index = std::mem::replace(&mut process.checked_index, status.applied_index);
         if checked_index != status.applied_index {
             let state = process.node.get_committed_state();
@@ -141,7 +152,8 @@ impl Simulation {
     /// Checks that a copy of the ledger accepts the cut on the disk of `host`, however old it is.
     pub fn check_lone_settlement(&mut self, host: HostId) -> Outcome {
         let Host { member, disk, .. } = &self.hosts[host];
-        if !self.checker.is_honest(*member) {
+        // The owner of a frozen key must replace it before the member can settle.
+        if !self.checker.is_honest(*member) || self.membership.registry.is_key_frozen(*member) {
             return Ok(());
         }
         let mut state = MemberState::from_stored_log(&self.membership, *member, &disk.durable.log)

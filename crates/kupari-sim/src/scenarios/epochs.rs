@@ -1,5 +1,7 @@
 //! Handovers between committees.
 
+mod keys;
+
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{CatchUpMessage, CutUpdate};
 use kupari_types::crypto::{SecretKeys, Signer};
@@ -26,8 +28,13 @@ impl Simulation {
     /// Executes the next request of `account`, unless the ledger is down.
     fn submit_as_owner(&mut self, account: AccountId, action: OwnerAction) -> Outcome {
         let request = OwnerRequest::new(&self.membership, self.ledger.view(), account, action);
-        let signed = request.sign(&self.membership, RecordingSigner::new(account).as_ref());
-        let transaction = self.sign_transaction(account, Transaction::Owner(signed));
+        let signed = match self.ledger.view().governance.get_owner(account).key {
+            Some(_) => request.sign(&self.membership, &keys::get_owner_keys(account)),
+            None => request.sign(&self.membership, RecordingSigner::new(account).as_ref()),
+        };
+        let (transaction, reference_height) =
+            (Transaction::Owner(signed), self.ledger.view().height);
+        let transaction = SignedTransaction { reference_height, transaction, authorization: None };
         self.ledger.server.submit_transaction(transaction).expect("the request is valid");
         Ok(())
     }

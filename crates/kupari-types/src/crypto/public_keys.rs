@@ -12,8 +12,8 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::RngExt;
 use sha2::{Digest as _, Sha512};
 
-use super::{ENDORSEMENT_TAG, Endorsement, PublicKey, Signature, Verifier};
-use crate::{AccountId, Digest, GenesisError, MemberRecord, MemberSet};
+use super::{ENDORSEMENT_TAG, Endorsement, EndorsementKey, PublicKey, Signature, Verifier};
+use crate::{AccountId, Digest, GenesisError, KeyChange, MemberRecord, MemberSet};
 
 #[derive(Clone)]
 struct MemberKeys {
@@ -23,7 +23,7 @@ struct MemberKeys {
 }
 
 pub(crate) struct PublicKeys {
-    /// By account. The placeholder has none.
+    /// By account. The placeholder has none, and nor has an account whose key is frozen.
     members: Vec<Option<MemberKeys>>,
     /// The sum of all endorsement keys, unless there is none.
     endorsement_key_sum: Option<bls::AggregatePublicKey>,
@@ -45,12 +45,16 @@ fn add_keys(keys: Vec<bls::PublicKey>) -> Option<bls::AggregatePublicKey> {
 }
 
 impl MemberKeys {
-    fn decode(member: &MemberRecord) -> Option<Self> {
+    fn new(signing_key: PublicKey, endorsement_key: &EndorsementKey) -> Option<Self> {
         Some(Self {
-            signing_key: member.signing_key,
-            signing_point: CompressedEdwardsY(member.signing_key.0).decompress()?,
-            endorsement_key: bls::PublicKey::uncompress(&member.endorsement_key.0).ok()?,
+            signing_key,
+            signing_point: CompressedEdwardsY(signing_key.0).decompress()?,
+            endorsement_key: bls::PublicKey::uncompress(&endorsement_key.0).ok()?,
         })
+    }
+
+    fn decode(member: &MemberRecord) -> Option<Self> {
+        Self::new(member.signing_key, &member.endorsement_key)
     }
 }
 
@@ -146,6 +150,17 @@ impl Verifier for PublicKeys {
     fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
         let added = records.iter().map(|record| MemberKeys::decode(record.as_ref()?));
         Box::new(Self::new(self.members.iter().cloned().chain(added).collect()))
+    }
+
+    fn with_keys(&self, changes: &[KeyChange]) -> Box<dyn Verifier> {
+        let mut members = self.members.clone();
+        let latest = BTreeMap::from_iter(changes.iter().map(|it| (it.account, it.keys.as_ref())));
+        for (account, keys) in latest {
+            if let Some(member) = members.get_mut(account.index()) {
+                *member = keys.and_then(|it| MemberKeys::new(it.signing_key, &it.endorsement_key));
+            }
+        }
+        Box::new(Self::new(members))
     }
 
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {

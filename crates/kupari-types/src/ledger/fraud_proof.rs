@@ -26,7 +26,7 @@ pub enum FraudProofError {
     NoConflict,
     #[error("payer's signature of a header is invalid")]
     InvalidSignature,
-    #[error("the epoch of a certificate has expired")]
+    #[error("the epoch of a certificate, or the key of a header, has expired")]
     Expired,
     #[error(transparent)]
     InvalidHead(#[from] CutError),
@@ -110,12 +110,15 @@ impl FraudProof {
         matches!(self, Self::ConflictingCertificates(_) | Self::ShrunkTotals(_))
     }
 
-    /// Returns whether a certificate in the proof is of an epoch whose signers may have no bond.
+    /// Returns whether a certificate in the proof is of an epoch whose signers may have no bond, or its
+    /// headers are of a key that was frozen long ago.
     pub fn is_expired(&self, governance: &Governance) -> bool {
         let is_expired =
             |head: &Head| head.certified.certificate.epoch < governance.first_bonded_epoch;
         match self {
-            Self::DoubleSpend(_) => false,
+            Self::DoubleSpend(headers) => (governance.first_evidence_generations)
+                .get(&headers[0].header.payer)
+                .is_some_and(|&first| headers[0].header.generation() < first),
             Self::ShrunkTotals(entries) => entries.iter().any(|entry| is_expired(&entry.head)),
             Self::ConflictingCertificates(heads) => heads.iter().any(|head| is_expired(head)),
         }

@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{AddressRecord, ApplicationTerms, Motion};
 use crate::crypto::PublicKey;
 use crate::{
-    AccountId, Certificate, Committee, Digest, Epoch, Head, MemberSet, Membership, Roster,
+    AccountId, Certificate, Committee, Digest, Epoch, Generation, Head, MemberSet, Membership,
+    Roster,
 };
 
 /// The number of blocks for which a [`Transaction::Ready`](super::Transaction::Ready) counts.
@@ -43,6 +44,10 @@ pub struct Governance {
     pub first_bonded_epoch: Epoch,
     /// Each later value of `first_bonded_epoch` with the block in which it applies, in order.
     pub expiries: Vec<(Epoch, u64)>,
+    /// By payer with a frozen key, the first generation whose headers are evidence of a double spend.
+    pub first_evidence_generations: BTreeMap<AccountId, Generation>,
+    /// The later values of those, in order.
+    pub evidence_expiries: Vec<EvidenceExpiry>,
     /// The accounts whose owners have signed a request.
     pub owners: BTreeMap<AccountId, Owner>,
     /// The motions that lack a quorum of votes.
@@ -73,6 +78,17 @@ pub struct Governance {
 pub struct Demand {
     pub index: u64,
     pub deadline_height: u64,
+}
+
+/// The end of the time in which a frozen key can forfeit its account's bond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EvidenceExpiry {
+    /// The account.
+    pub account: AccountId,
+    /// The first generation after those of the key.
+    pub generation: Generation,
+    /// One closing window after the end of the freeze's seal, or `None` before that end.
+    pub height: Option<u64>,
 }
 
 /// The owner of an account.
@@ -130,6 +146,7 @@ impl Governance {
     /// this roster.
     ///
     /// A handover that keeps the committee follows each departure, and retires the departed key's last epoch.
+    /// One follows each key change too.
     pub fn find_next_committee(&self, membership: &Membership) -> Option<Committee> {
         if self.roster.is_joint() || self.is_dissolved {
             return None;
@@ -143,6 +160,7 @@ impl Governance {
         let next = Committee::new(&members.collect(), fault_tolerance)?;
         let [previous, _] = membership.find_committees(self.roster.get_first_live_epoch())?;
         let has_departed_key = previous.members().any(|member| !current.contains(member));
-        (next != *current || has_departed_key).then_some(next)
+        (next != *current || has_departed_key || self.roster.has_pending_key_change())
+            .then_some(next)
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Governance;
 use crate::crypto::{PublicKey, Signature, Signer};
-use crate::{AccountId, Digest, Domain, Membership};
+use crate::{AccountId, Digest, Domain, Membership, NodeKeys};
 
 /// The most motions in one vote.
 pub const MAX_MOTION_COUNT: usize = 128;
@@ -51,6 +51,13 @@ pub enum OwnerAction {
     },
     /// Closes every account of a network that can no longer form a quorum.
     Dissolve,
+    /// Freezes the node key, unless it is frozen.
+    ChangeNodeKey {
+        /// Replaces the owner key first. It is required while the node key is the owner key.
+        owner_key: Option<PublicKey>,
+        /// Replaces the frozen key.
+        node_keys: Option<Box<NodeKeys>>,
+    },
 }
 
 /// An [`OwnerAction`] that the ledger executes at most once.
@@ -76,6 +83,32 @@ pub struct SignedOwnerRequest {
     pub signature: Signature,
 }
 
+/// What the next request of an account needs. It is public, because a frozen key cannot read the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerStatus {
+    /// The account.
+    pub account: AccountId,
+    /// The latest block.
+    pub height: u64,
+    /// The number of the account's executed requests.
+    pub request_count: u64,
+}
+
+impl super::LedgerStatement for OwnerStatus {
+    const DOMAIN: Domain = Domain::LedgerOwner;
+}
+
+impl OwnerStatus {
+    /// Returns the status of `account` in `view`.
+    pub fn new(view: &super::LedgerView, account: AccountId) -> Self {
+        Self {
+            account,
+            height: view.height,
+            request_count: view.governance.get_owner(account).request_count,
+        }
+    }
+}
+
 impl OwnerRequest {
     /// Returns the next request of `account` after `view`, which is valid for one closing window.
     pub fn new(
@@ -84,9 +117,17 @@ impl OwnerRequest {
         account: AccountId,
         action: OwnerAction,
     ) -> Self {
+        Self::from_status(membership, OwnerStatus::new(view, account), action)
+    }
+
+    /// Like [`OwnerRequest::new`], after the block of `status`.
+    pub fn from_status(
+        membership: &Membership,
+        OwnerStatus { account, height, request_count: serial }: OwnerStatus,
+        action: OwnerAction,
+    ) -> Self {
         let window = membership.config.genesis().parameters.closing_window_blocks;
-        let serial = view.governance.get_owner(account).request_count;
-        Self { account, serial, expiry_height: view.height.saturating_add(window), action }
+        Self { account, serial, expiry_height: height.saturating_add(window), action }
     }
 
     /// Returns the message that the owner signs.

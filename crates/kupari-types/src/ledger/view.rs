@@ -140,6 +140,13 @@ impl LedgerView {
         &self.accounts[member.index()]
     }
 
+    /// Returns whether `generation` of `payer` has started, so that no later freeze can take its key.
+    pub fn has_started_generation(&self, payer: AccountId, generation: crate::Generation) -> bool {
+        let account = self.get_account(payer);
+        generation < account.generation
+            || generation == account.generation && account.seal.is_none()
+    }
+
     /// Returns the bond of `member` if that has returned to its wallet, and 0 otherwise.
     pub fn get_returned_bond(&self, membership: &Membership, member: AccountId) -> u64 {
         let is_returned = self.governance.roster.is_unbonded(member);
@@ -202,11 +209,7 @@ impl LedgerView {
     fn reverts(&self, other: &Self) -> bool {
         let list_counters = |account: &AccountView| {
             let flags = [account.is_slashed, account.closing_height.is_some()].map(u128::from);
-            let indexes = [
-                account.generation.into(),
-                account.settled_next_sequence,
-                account.writer_record.ballot,
-            ];
+            let indexes = [account.generation.into(), account.settled_next_sequence];
             let amounts = [
                 account.deposited,
                 account.released,
@@ -218,7 +221,15 @@ impl LedgerView {
         };
         let counters = self.accounts.iter().flat_map(list_counters);
         let other_counters = other.accounts.iter().flat_map(list_counters);
+        // A freeze resets the writer record.
+        let key_changes = self.governance.roster.key_changes().iter();
+        let new_changes = key_changes.skip(other.governance.roster.key_changes().len());
+        let mut accounts = (0..).map(AccountId).zip(self.accounts.iter().zip(&other.accounts));
         counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
+            || accounts.any(|(id, (account, other_account))| {
+                account.writer_record.ballot < other_account.writer_record.ballot
+                    && new_changes.clone().all(|change| change.account != id)
+            })
             || !self.governance.roster.extends(&other.governance.roster)
             || self.governance.first_bonded_epoch < other.governance.first_bonded_epoch
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use super::keys::{KeyChange, KeyHistory};
 use crate::crypto::Verifier;
 use crate::{AccountId, Genesis, MemberRecord};
 
@@ -12,7 +13,7 @@ use crate::{AccountId, Genesis, MemberRecord};
 /// admitted after that, the payee of withdrawals is an account too, so that ids still index vectors. That
 /// *placeholder* has no key and no funds, and is closed.
 #[derive(Clone)]
-pub struct AccountRegistry(Arc<Accounts>);
+pub struct AccountRegistry(Arc<Accounts>, Arc<KeyHistory>);
 
 struct Accounts {
     /// By id. The placeholder has none.
@@ -36,7 +37,7 @@ impl AccountRegistry {
         let accounts = records.iter().zip((0..).map(AccountId));
         let ids_by_name =
             accounts.filter_map(|(it, id)| Some((it.as_ref()?.name.clone(), id))).collect();
-        Self(Arc::new(Accounts { records, ids_by_name, founder_count, verifier }))
+        Self(Arc::new(Accounts { records, ids_by_name, founder_count, verifier }), Arc::default())
     }
 
     /// Returns this registry of the founders with the `admitted` members.
@@ -49,8 +50,17 @@ impl AccountRegistry {
         Self::from_records([&self.0.records[..], &added].concat(), self.0.founder_count, verifier)
     }
 
-    /// Returns the verifier of the accounts' signatures.
-    pub fn verifier(&self) -> &dyn Verifier {
+    /// Returns this registry with the `changes` of its keys.
+    pub(super) fn with_key_changes(&self, changes: &[KeyChange]) -> Self {
+        Self(self.0.clone(), KeyHistory::new(changes).into())
+    }
+
+    pub(super) fn key_history(&self) -> &KeyHistory {
+        &self.1
+    }
+
+    /// Returns the verifier of each account's first key.
+    pub(super) fn first_verifier(&self) -> &dyn Verifier {
         self.0.verifier.as_ref()
     }
 
@@ -79,12 +89,12 @@ impl AccountRegistry {
         account.index() < self.account_count()
     }
 
-    /// Returns the keys and the opening funds of `account`, if it is a firm's.
+    /// Returns the first keys and the opening funds of `account`, if it is a firm's.
     pub fn find_record(&self, account: AccountId) -> Option<&MemberRecord> {
         self.0.records.get(account.index())?.as_ref()
     }
 
-    /// Returns the keys and the opening funds of `member`, which must be a firm's account.
+    /// Returns the first keys and the opening funds of `member`, which must be a firm's account.
     pub fn get_record(&self, member: AccountId) -> &MemberRecord {
         self.find_record(member).expect("the account is a firm's")
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Committee;
+use super::{Committee, KeyChange, KeyVersion};
 use crate::crypto::{Signature, Signer};
 use crate::{AccountId, Digest, Domain, MemberRecord, MemberSet, NetworkConfig};
 
@@ -19,6 +19,8 @@ pub struct Roster {
     is_joint: bool,
     /// The members that are not in the genesis file, in the order of their ids.
     admitted: Vec<MemberRecord>,
+    /// The freezes and replacements of node keys, in the order of their execution.
+    key_changes: Vec<KeyChange>,
     /// The accounts whose bonds the ledger has returned.
     unbonded: MemberSet,
     /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
@@ -68,6 +70,33 @@ impl Roster {
         Self { admitted: admitted.to_vec(), signature: None, ..self.clone() }
     }
 
+    /// Returns the freezes and replacements of node keys, in the order of their execution.
+    pub fn key_changes(&self) -> &[KeyChange] {
+        &self.key_changes
+    }
+
+    /// Appends `change`, which applies from the next epoch.
+    pub fn change_key(&mut self, change: KeyChange) {
+        self.key_changes.push(change);
+    }
+
+    /// Returns the version of the current key of `account`, unless that is frozen.
+    pub fn find_key_version(&self, account: AccountId) -> Option<KeyVersion> {
+        self.find_epoch_key_version(account, Epoch::MAX)
+    }
+
+    /// Returns the version of the key with which `account` endorses in `epoch`, if it has one.
+    pub fn find_epoch_key_version(&self, account: AccountId, epoch: Epoch) -> Option<KeyVersion> {
+        let changes = self.key_changes.iter();
+        let change_count = changes.filter(|it| it.account == account && it.epoch <= epoch).count();
+        change_count.is_multiple_of(2).then_some(change_count as KeyVersion / 2)
+    }
+
+    /// Returns whether a live epoch precedes a key change, so that it lists a frozen key or lacks a new one.
+    pub fn has_pending_key_change(&self) -> bool {
+        self.key_changes.last().is_some_and(|change| change.epoch > self.get_first_live_epoch())
+    }
+
     /// Returns whether the ledger has returned the bond of `account`, whose key may then sign anything.
     pub fn is_unbonded(&self, account: AccountId) -> bool {
         self.unbonded.contains(account)
@@ -83,6 +112,7 @@ impl Roster {
         self.epoch() >= earlier.epoch()
             && self.committees.starts_with(&earlier.committees)
             && self.admitted.starts_with(&earlier.admitted)
+            && self.key_changes.starts_with(&earlier.key_changes)
             && earlier.unbonded.iter().all(|account| self.is_unbonded(account))
     }
 

@@ -14,6 +14,10 @@ impl Verifier for RejectingVerifier {
         Box::new(Self)
     }
 
+    fn with_keys(&self, _: &[kupari_types::KeyChange]) -> Box<dyn Verifier> {
+        Box::new(Self)
+    }
+
     fn verify_signatures(&self, _: &[(AccountId, Digest, Signature)]) -> bool {
         false
     }

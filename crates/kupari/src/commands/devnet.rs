@@ -87,6 +87,12 @@ enum Action {
         #[arg(long)]
         evict: bool,
     },
+    /// Replace a member's node key, restart its nodes, and wait until it can pay.
+    RotateKeys {
+        /// The index of the member.
+        #[arg(long, value_name = "N")]
+        member: u16,
+    },
     /// Stop every process. The data stays.
     Down,
     /// Show the state of every node.
@@ -216,6 +222,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             eprintln!("added {}", devnet.get_name(devnet.member_count() as u16 - 1));
         }
         &Action::RemoveMember { member, evict } => devnet.remove_member(member, evict).await?,
+        &Action::RotateKeys { member } => devnet.rotate_keys(member).await?,
         Action::Heal => devnet.heal()?,
         Action::Down => devnet.down()?,
         Action::Wait { timeout } => devnet.wait_until_ready(&devnet.list_nodes(), *timeout).await?,

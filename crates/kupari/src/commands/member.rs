@@ -1,6 +1,7 @@
 //! `kupari member`.
 
 mod admission;
+mod node_key;
 mod request_file;
 mod status;
 
@@ -84,6 +85,16 @@ pub enum Args {
         key: PublicKey,
         #[command(flatten)]
         owner: OwnerArgs,
+    },
+    /// Freeze the member's node key at once, because it may be stolen. The member cannot pay until it has a new one.
+    Freeze(node_key::FreezeArgs),
+    /// Replace the member's node key, and freeze it if that has not happened. Then restart all nodes with the new key.
+    RotateKeys {
+        /// The new node key, from kupari keys generate. The configuration must still name the old one.
+        #[arg(long, value_name = "FILE")]
+        new_key_file: PathBuf,
+        #[command(flatten)]
+        freeze: node_key::FreezeArgs,
     },
     /// Close every account of a network whose quorum is gone for good, and return the bonds.
     Dissolve {
@@ -179,6 +190,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Args::SetOwnerKey { key, owner } => {
             owner.send_request(|_, _| Ok(OwnerAction::SetOwnerKey(key))).await
+        }
+        Args::Freeze(args) => node_key::change_node_key(args, None).await,
+        Args::RotateKeys { new_key_file, freeze } => {
+            node_key::change_node_key(freeze, Some(&new_key_file)).await
         }
         Args::Dissolve { yes, owner } => {
             ensure!(yes, "dissolving the network cannot be undone; pass --yes to confirm");

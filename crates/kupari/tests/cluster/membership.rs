@@ -288,3 +288,40 @@ async fn firm_applies_and_joins_by_the_manual_and_its_new_address_spreads() {
         cluster.run_as_member(0, "pay --payee acme --amount 1.00 --id needs-acme").await,
     );
 }
+
+#[tokio::test]
+async fn keys_are_replaced_under_load_and_earlier_receipts_and_backups_stay_valid() {
+    let cluster = Cluster::start(4).await;
+    let directory = cluster.directory().to_str().unwrap();
+    let first = cluster.pay("first-key", 3, 0, 5).await;
+    run_under_load(&cluster, &[0, 1, 2], async || {
+        for member in ["0", "1", "3", "3"] {
+            let command = ["devnet", "rotate-keys", "--directory", directory, "--member", member];
+            expect_success(run_kupari(command).await);
+        }
+    })
+    .await;
+    let second = cluster.pay("third-key", 3, 0, 6).await;
+
+    // The member gets both receipts back from its peers, which hold them under two of its keys.
+    let nodes = cluster.list_member_nodes(3);
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart_and_wait(&nodes).await;
+    for payment in [first, second] {
+        let export =
+            format!("receipt export --payer member-3 --sequence {}", payment.sequence.unwrap());
+        let receipt = wait_until("the receipt is back", async || {
+            let output = cluster.run_as_member(3, &export).await;
+            output
+                .status
+                .success()
+                .then(|| expect_success(output))
+                .filter(|it| it.contains(&payment.id))
+        });
+        let receipt_file = cluster.directory().join("receipt.json");
+        std::fs::write(&receipt_file, receipt.await).unwrap();
+        let (receipt, genesis) =
+            (receipt_file.to_str().unwrap(), cluster.genesis_file().to_str().unwrap());
+        expect_success(run_kupari(["receipt", "verify", receipt, "--genesis", genesis]).await);
+    }
+}

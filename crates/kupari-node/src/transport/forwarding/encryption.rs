@@ -1,6 +1,6 @@
 //! Encrypts a message from one member to another, so that a third can carry it.
 //!
-//! The two members derive a shared secret from their Ed25519 keys in the genesis file, by X25519. Each
+//! The two members derive a shared secret from their latest Ed25519 keys, by X25519. Each
 //! message has a key of its own: the hash of that secret, the network, the direction and a random salt.
 //! So only the receiver can read a message, only the sender can have written it, and it cannot be
 //! reflected. The carrier can drop or repeat it, as any link may, and sees its size.
@@ -27,8 +27,8 @@ impl PairCipher {
         local: AccountId,
         remote: AccountId,
     ) -> Self {
-        let shared_secret =
-            keys.compute_shared_secret(&membership.registry.get_record(remote).signing_key);
+        let remote_key = membership.registry.iter_signing_keys(remote).last();
+        let shared_secret = keys.compute_shared_secret(remote_key.expect("a firm has a key"));
         let secret =
             Salt::new(HKDF_SHA256, &membership.config.network_id().0).extract(&shared_secret);
         Self { local, remote, secret }

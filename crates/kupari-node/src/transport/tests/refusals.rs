@@ -15,7 +15,8 @@ impl Fixture {
         let policy = Mutex::new(Policy::new(&membership));
         policy.lock().unwrap().is_leading = true;
         let membership = kupari_types::LatestMembership::new(membership);
-        Handshaker { membership, local, replica_count: 3, tls, policy }
+        let local_key = self.network.keys[local.member.index()].get_public_key();
+        Handshaker { membership, local, local_key, replica_count: 3, tls, policy }
     }
 
     /// Dials node 0.1, which is the one under test.

@@ -19,7 +19,15 @@ impl MemberState {
                 && discriminant(other) == discriminant(proof)
                 && rank_proof(other) >= rank_proof(proof)
         };
-        (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
+        // A freeze may yet take the key of a generation that has not started.
+        let is_key_known = match proof {
+            FraudProof::DoubleSpend(headers) => {
+                self.chain.ledger.has_started_generation(payer, headers[0].header.generation())
+            }
+            _ => true,
+        };
+        is_key_known
+            && (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
             && !proof.is_expired(&self.chain.ledger.governance)
             && !self.chain.evidence.iter().any(is_equivalent)
     }

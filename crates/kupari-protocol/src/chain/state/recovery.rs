@@ -66,11 +66,24 @@ impl MemberState {
     /// Takes an own `header` that the disks lack. Returns whether it shows a rollback to report.
     pub(crate) fn note_forgotten_head(&mut self, header: &Header) -> bool {
         let is_new_rollback = self.reveals_rollback(header);
+        // A recovery has voided every header that the member's own nodes can have forgotten.
+        if self.chain.recovery.is_none() {
+            self.chain.foreign_generation =
+                Some(header.generation().saturating_sub(header.is_seal().into()));
+        }
         if !is_new_rollback && !self.chain.is_rollback_reported {
             // The disks may be a copy from during the earlier recovery.
             self.chain.abstention = Some(Abstention::AwaitingHeight);
         }
         is_new_rollback
+    }
+
+    /// Returns whether a process outside the member's log has paid with its node key, which is not frozen since.
+    pub fn is_key_used_elsewhere(&self) -> bool {
+        let mut changes = self.chain.ledger.governance.roster.key_changes().iter();
+        self.chain.foreign_generation.is_some_and(|generation| {
+            !changes.any(|change| change.account == self.member && change.generation > generation)
+        })
     }
 
     /// Starts abstaining and returns true, unless this recovery has reported a rollback already.

@@ -15,6 +15,7 @@ impl MemberState {
         membership: &'a Membership,
         view_age_ms: u64,
         has_quorum_connected: bool,
+        has_current_key: bool,
     ) -> Voter<'a> {
         Voter {
             membership,
@@ -25,6 +26,7 @@ impl MemberState {
             abstention: self.chain.abstention,
             is_rollback_unchecked: self.chain.recovery == Some(Recovery::Locks),
             has_quorum_connected,
+            has_current_key,
             released_headers: &self.chain.released_headers,
             sorted_layout_limits: &self.chain.sorted_layout_limits,
         }

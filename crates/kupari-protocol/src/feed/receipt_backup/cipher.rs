@@ -15,8 +15,8 @@ const KEY_LABEL: u32 = u32::MAX - 1;
 type Salt = [u8; 16];
 
 /// A key encrypts one item, so its nonce is constant.
-fn derive_key(step: &Step, salt: &Salt) -> (LessSafeKey, Nonce) {
-    let key = Digest::compute(Domain::MemberSecret, &(step.working.failure_key.0, KEY_LABEL, salt));
+fn derive_key(secret: &Digest, salt: &Salt) -> (LessSafeKey, Nonce) {
+    let key = Digest::compute(Domain::MemberSecret, &(secret, KEY_LABEL, salt));
     let key = UnboundKey::new(&CHACHA20_POLY1305, &key.0).expect("a digest has the size of a key");
     (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
 }
@@ -25,18 +25,21 @@ fn derive_key(step: &Step, salt: &Salt) -> (LessSafeKey, Nonce) {
 pub(super) fn encrypt_item(step: &mut Step, item: &BackupItem) -> Bytes {
     let mut bytes = encode(item);
     // A process that is resumed from a memory snapshot repeats its random numbers.
-    let seed = (step.working.failure_key.0, KEY_LABEL - 1, step.rng.random::<Salt>(), &bytes);
+    let secret = *step.secrets.last().expect("a key has a secret");
+    let seed = (secret, KEY_LABEL - 1, step.rng.random::<Salt>(), &bytes);
     let salt: Salt = Digest::compute(Domain::MemberSecret, &seed).0.as_chunks().0[0];
-    let (key, nonce) = derive_key(step, &salt);
+    let (key, nonce) = derive_key(&secret, &salt);
     key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
         .expect("a receipt is far below the cipher's limit of 256 GiB");
     bytes.extend(salt);
     bytes.into()
 }
 
-/// Returns `None` unless this member encrypted `bytes`.
+/// Returns `None` unless this member encrypted `bytes`, with its present node key or an earlier one.
 pub(super) fn decrypt_item(step: &Step, bytes: &[u8]) -> Option<BackupItem> {
     let (ciphertext, salt) = bytes.split_last_chunk()?;
-    let (key, nonce) = derive_key(step, salt);
-    decode(key.open_in_place(nonce, Aad::empty(), &mut ciphertext.to_vec()).ok()?).ok()
+    step.secrets.iter().rev().find_map(|secret| {
+        let (key, nonce) = derive_key(secret, salt);
+        decode(key.open_in_place(nonce, Aad::empty(), &mut ciphertext.to_vec()).ok()?).ok()
+    })
 }

@@ -59,6 +59,16 @@ pub(super) fn describe_request(membership: &Membership, request: &OwnerRequest) 
             format!("votes to {}", Vec::from_iter(motions).join(", "))
         }
         OwnerAction::Dissolve => "dissolves the network".to_owned(),
+        OwnerAction::ChangeNodeKey { owner_key, node_keys } => {
+            let node_key = node_keys.as_ref().map(|keys| hex::encode(keys.signing_key.0));
+            let owner_key = owner_key.map(|key| hex::encode(key.0));
+            let parts = [
+                Some("freezes its node key".to_owned()),
+                node_key.map(|key| format!("replaces it by {key}")),
+                owner_key.map(|key| format!("replaces its owner key by {key}")),
+            ];
+            Vec::from_iter(parts.into_iter().flatten()).join(", and ")
+        }
     };
     format!("{} {action}", format_name(membership, request.account))
 }

@@ -20,6 +20,8 @@ struct Status {
     waiting_on: Option<String>,
     /// The admitted members that are not in a committee yet.
     arrivals: Vec<String>,
+    /// The members whose node key is frozen, and not yet replaced.
+    frozen_members: Vec<String>,
     applications: Vec<String>,
     votes: Vec<VoteStatus>,
     /// Absent while it is the node key.
@@ -57,6 +59,7 @@ pub(super) async fn print_status(setup: &Setup, ledger: &LedgerArgs) -> Result<(
         .arrivals
         .iter()
         .for_each(|name| println!("{name} joins the committee once its nodes are ready"));
+    status.frozen_members.iter().for_each(|name| println!("the node key of {name} is frozen"));
     status.applications.iter().for_each(|terms| println!("{terms}"));
     for VoteStatus { motion, voters } in &status.votes {
         let (count, needed) = (voters.len(), status.committee.quorum_size);
@@ -124,6 +127,9 @@ fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId)
         next_committee: next.as_ref().map(describe_committee),
         waiting_on,
         arrivals: list_names(&mut governance.arrivals.iter()),
+        frozen_members: list_names(
+            &mut membership.registry.accounts().filter(|&it| membership.registry.is_key_frozen(it)),
+        ),
         applications: governance
             .applications
             .values()

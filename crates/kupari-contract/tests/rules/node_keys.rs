@@ -1,0 +1,148 @@
+//! The freeze and the replacement of a node key, with real keys.
+
+use std::sync::Arc;
+
+use kupari_contract::AdmissionError;
+use kupari_types::crypto::{SecretKeys, Signer};
+use kupari_types::ledger::api::Outcome;
+use kupari_types::ledger::{AccountStatus, OwnerAction, Transaction};
+use kupari_types::{AccountId, NodeKeys};
+
+use crate::fixture::*;
+
+const SENDER: AccountId = AccountId(3);
+
+fn get_owner_keys() -> SecretKeys {
+    SecretKeys::from_seed(&[1; 32])
+}
+
+fn create_change(keys: Option<&SecretKeys>) -> OwnerAction {
+    let create_keys = |keys: &SecretKeys| {
+        NodeKeys::new(&keys.create_member_record(String::new(), 0, 0), keys, Vec::new()).into()
+    };
+    OwnerAction::ChangeNodeKey { owner_key: None, node_keys: keys.map(create_keys) }
+}
+
+impl Fixture {
+    fn with_owner_key() -> Self {
+        let mut fixture = Self::new(4);
+        fixture.execute_request(PAYER, OwnerAction::SetOwnerKey(get_owner_keys().get_public_key()));
+        fixture
+    }
+
+    fn sign_change(&self, keys: Option<&SecretKeys>) -> Transaction {
+        self.sign_request(PAYER, &get_owner_keys(), create_change(keys))
+    }
+
+    /// Ends the seal of [`PAYER`] with the reports of the other members.
+    fn finish_payer_seal(&mut self) {
+        let report = Transaction::ReportSeals(vec![(PAYER, self.get_account(PAYER).generation)]);
+        for member in (0..4).map(AccountId).filter(|&member| member != PAYER) {
+            self.submit_transaction(member, report.clone()).unwrap();
+        }
+        self.produce_block();
+        assert!(self.get_account(PAYER).seal.is_none());
+    }
+}
+
+#[test]
+fn freeze_needs_a_separate_owner_key() {
+    let mut fixture = Fixture::new(4);
+    let outcome = fixture.execute_request(PAYER, create_change(None));
+    assert!(matches!(outcome, Outcome::Rejected { .. }), "{outcome:?}");
+    let owner_key = Some(get_owner_keys().get_public_key());
+    fixture.execute_request(PAYER, OwnerAction::ChangeNodeKey { owner_key, node_keys: None });
+    assert!(fixture.network.membership.registry.is_key_frozen(PAYER));
+}
+
+#[test]
+fn freeze_seals_despite_the_rate_limit_and_rejects_a_queued_transaction() {
+    let mut fixture = Fixture::with_owner_key();
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+    fixture.finish_payer_seal();
+    let queued = fixture.submit_transaction(PAYER, create_deposit(1, 5)).unwrap();
+    fixture.submit_transaction(SENDER, fixture.sign_change(None)).unwrap();
+    let status =
+        fixture.produce_block().statuses.into_iter().find(|it| it.id == queued.id).unwrap();
+    assert!(
+        matches!(status.outcome, Outcome::Rejected { reason, .. } if reason.contains("frozen"))
+    );
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.generation, account.seal.is_some()), (2, true));
+    let result = fixture.submit_transaction(PAYER, create_deposit(2, 5));
+    assert_eq!(result, Err(AdmissionError::FrozenKey(PAYER)));
+}
+
+#[test]
+fn replacement_takes_only_a_new_key_and_no_earlier_request_executes_again() {
+    let (mut fixture, keys) = (Fixture::with_owner_key(), SecretKeys::from_seed(&[2; 32]));
+    let freeze = fixture.sign_change(None);
+    fixture.assert_applied(SENDER, freeze.clone());
+    let [own_keys, other_keys] = [PAYER, PAYEE].map(|it| fixture.network.keys[it.index()].clone());
+    for used in [&*own_keys, &*other_keys, &get_owner_keys()] {
+        fixture.assert_rejected(SENDER, fixture.sign_change(Some(used)), "new node key");
+    }
+    fixture.assert_applied(SENDER, fixture.sign_change(Some(&keys)));
+    assert_eq!(fixture.submit_transaction(SENDER, freeze), Err(AdmissionError::ObsoleteRequest));
+    let result = fixture.submit_transaction(PAYER, create_deposit(1, 5));
+    assert_eq!(result, Err(AdmissionError::InvalidSignature(PAYER)));
+    fixture.network.keys[PAYER.index()] = keys.into();
+    fixture.assert_applied(PAYER, Transaction::Ready);
+}
+
+#[test]
+fn frozen_key_is_evidence_for_one_closing_window_after_its_seal() {
+    for (block_count, expected) in [(CLOSING_WINDOW - 2, true), (CLOSING_WINDOW, false)] {
+        let mut fixture = Fixture::with_owner_key();
+        let proof = fixture.create_double_spend(PAYER, 0);
+        fixture.assert_applied(SENDER, fixture.sign_change(Some(&SecretKeys::from_seed(&[2; 32]))));
+        fixture.produce_blocks(2);
+        fixture.finish_payer_seal();
+        fixture.produce_blocks(block_count);
+        fixture.execute_transaction(SENDER, proof);
+        assert_eq!(fixture.get_account(PAYER).is_slashed, expected);
+    }
+}
+
+#[test]
+fn frozen_key_is_no_evidence_in_the_next_generation() {
+    let mut fixture = Fixture::with_owner_key();
+    fixture.assert_applied(SENDER, fixture.sign_change(Some(&SecretKeys::from_seed(&[2; 32]))));
+    fixture.finish_payer_seal();
+    let cut = fixture.extend_cut(fixture.ledger.contract().accepted_cut(), &[(PAYER, PAYEE, 1)]);
+    let fork = [1, 2].map(|amount| fixture.sign_header(&cut, PAYER, PAYEE, amount));
+    let proof = kupari_types::ledger::FraudProof::DoubleSpend(fork.into());
+    let result = fixture.submit_transaction(SENDER, Transaction::SubmitFraudProof(proof));
+    assert!(matches!(result, Err(AdmissionError::InvalidProof(_))), "{result:?}");
+}
+
+#[test]
+fn closed_account_replaces_its_key_without_a_seal() {
+    let mut fixture = Fixture::with_owner_key();
+    fixture
+        .assert_applied(SENDER, fixture.sign_request(PAYER, &get_owner_keys(), OwnerAction::Leave));
+    fixture.finish_payer_seal();
+    fixture.assert_applied(SENDER, fixture.sign_change(Some(&SecretKeys::from_seed(&[2; 32]))));
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.status, account.seal.is_some()), (AccountStatus::Closed, false));
+}
+
+#[test]
+fn later_keys_recover_the_first_secret_and_the_latest_ones() {
+    let mut fixture = Fixture::with_owner_key();
+    let mut signer: Arc<dyn Signer> = fixture.network.keys[PAYER.index()].clone();
+    let mut secrets = signer.list_secrets();
+    for version in 1..=6 {
+        let keys = SecretKeys::from_seed(&[version as u8 + 1; 32]);
+        let record = keys.create_member_record(String::new(), 0, 0);
+        let node_keys = NodeKeys::new(&record, &keys, signer.list_secrets());
+        assert!(node_keys.wrapped_secrets.iter().all(|it| !secrets.contains(it)));
+        let action =
+            OwnerAction::ChangeNodeKey { owner_key: None, node_keys: Some(node_keys.into()) };
+        fixture.assert_applied(SENDER, fixture.sign_request(PAYER, &get_owner_keys(), action));
+        secrets.push(keys.derive_secret());
+        signer = fixture.network.membership.registry.create_signer(PAYER, version, Arc::new(keys));
+    }
+    assert_eq!(signer.list_secrets(), [&secrets[..1], &secrets[3..]].concat());
+    assert_eq!(signer.derive_secret(), secrets[0]);
+}
