@@ -54,6 +54,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Replication between a member's nodes](decisions/replication.md)
 - [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
+- [Upgrading while payments go on](decisions/rolling-upgrades.md)
 - [Rows and receipts in a running network](decisions/rows-and-receipts.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)

@@ -181,6 +181,18 @@ tests:
             exp_annotations: {summary: The clock of the leading node differs from the network's.}
       - {alertname: KupariClockWrong, eval_time: 6m}
 
+  - name: a format version is due in five days, and then in two
+    interval: 1m
+    input_series:
+      - {series: 'kupari_upgrade_deadline_seconds{job="kupari", instance="a"}', values: 432000x20 172800x20}
+    alert_rule_test:
+      - {alertname: KupariUpgradeDue, eval_time: 20m}
+      - alertname: KupariUpgradeDue
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: The network will soon use a format version that a node of this member lacks.}
+
   - name: the mirror is down, and then the ledger
     interval: 1m
     input_series:

@@ -161,6 +161,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clock of the leading node differs from the network's.
+      - alert: KupariUpgradeDue
+        expr: min by (job) (kupari_upgrade_deadline_seconds) < 3 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The network will soon use a format version that a node of this member lacks.
       - alert: KupariFeedIncomplete
         expr: max by (job) (kupari_incomplete_feeds) > 0
         for: 10m

@@ -52,6 +52,8 @@ pub enum LedgerError {
     Timeout(Duration),
     #[error("cannot reach the ledger: its response timed out after {0:?}")]
     ResponseTimeout(Duration),
+    #[error(transparent)]
+    Outdated(#[from] kupari_types::ledger::OutdatedProgram),
 }
 
 impl LedgerError {

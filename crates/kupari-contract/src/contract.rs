@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
-    AccountView, ApplicationError, Block, FraudProof, FraudProofError, Governance, LedgerStatement,
-    LedgerView, Lineage, SettlementBlock, SignedTransaction, Transaction, TransferKind,
-    WalletTransfer,
+    AccountView, ApplicationError, Block, FormatVersion, FraudProof, FraudProofError, Governance,
+    LedgerStatement, LedgerView, Lineage, NEWEST_FORMAT_VERSION, SettlementBlock,
+    SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{
     AccountId, CertificateVerifier, Cut, CutEntry, CutError, Digest, Generation, Membership,
@@ -126,7 +126,8 @@ pub struct ExecutedBlock {
     pub matured: Option<MaturedCut>,
 }
 
-/// The ledger's rules. The next state depends only on the state, the time and the transactions.
+/// The ledger's rules. The next state depends only on the state, the time, the transactions and
+/// [`Contract::set_supported_version`].
 pub struct Contract {
     pub(crate) membership: Arc<Membership>,
     /// The ledger's key, which certifies the outcome of a seal. Its signatures are deterministic.
@@ -134,6 +135,7 @@ pub struct Contract {
     pub(crate) verifier: CertificateVerifier,
     pub(crate) state: ContractState,
     pub(crate) transfers: TransferLog,
+    pub(crate) supported_version: FormatVersion,
 }
 
 impl Contract {
@@ -184,7 +186,8 @@ impl Contract {
     ) -> Self {
         let membership = membership.with_roster(&state.governance.roster);
         let verifier = CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self { membership, signer, verifier, state, transfers: TransferLog::new(transfers) }
+        let (transfers, supported_version) = (TransferLog::new(transfers), NEWEST_FORMAT_VERSION);
+        Self { membership, signer, verifier, state, transfers, supported_version }
     }
 
     /// Returns the membership after the latest block.
@@ -279,6 +282,7 @@ impl Contract {
             self.expire_evidence();
             self.expire_votes();
             self.advance_handover();
+            self.advance_upgrade();
             self.return_bonds();
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
@@ -319,6 +323,7 @@ impl Contract {
             Transaction::Owner(request) => self.execute_owner_request(request),
             Transaction::ConfirmApplication(application) => self.add_application(application),
             Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
+            &Transaction::SupportVersion(version) => self.set_member_version(get_sender(), version),
             Transaction::Ready => Ok(self.add_ready(get_sender())),
             Transaction::ReportHandover { epoch, requests } => {
                 Ok(self.add_handover_report(get_sender(), *epoch, requests))

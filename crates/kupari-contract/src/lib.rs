@@ -22,6 +22,7 @@ mod seal;
 mod settlement;
 mod transaction;
 mod transfers;
+mod upgrade;
 pub mod v1;
 pub mod v7;
 

@@ -59,4 +59,9 @@ impl MemoryLedger {
     pub fn contract(&self) -> &Contract {
         &self.contract
     }
+
+    /// See [`Contract::set_supported_version`].
+    pub fn set_supported_version(&mut self, version: kupari_types::ledger::FormatVersion) {
+        self.contract.set_supported_version(version);
+    }
 }

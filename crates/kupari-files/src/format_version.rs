@@ -13,9 +13,9 @@ pub fn read_format_version(directory: &Path) -> Option<u32> {
     fs::read_to_string(directory.join(FORMAT_FILE)).ok()?.trim().parse().ok()
 }
 
-/// Makes `directory` declare `version`, atomically and durably.
+/// Makes `directory` declare `version`, atomically and durably, unless it declares a later one.
 pub fn declare_format_version(directory: &Path, version: u32) -> io::Result<()> {
-    if read_format_version(directory) == Some(version) {
+    if read_format_version(directory) >= Some(version) {
         return Ok(());
     }
     replace_file(&directory.join(FORMAT_FILE), format!("{version}\n").as_bytes(), PUBLIC_MODE)

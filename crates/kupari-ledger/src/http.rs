@@ -21,7 +21,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -36,7 +36,8 @@ use kupari_types::ledger::api::{
     DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    BlockId, HeightAnswer, LedgerSigned, LedgerStatement, OwnerStatus, StatusAnswer, TimeAnswer,
+    BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, OwnerStatus,
+    StatusAnswer, TimeAnswer,
 };
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -92,6 +93,7 @@ type ServerState = State<Arc<Server>>;
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
     let response_pools: Arc<[Pool]> =
         (0..MAX_MEMBER_COUNT).map(|_| Pool::new(MAX_UNREAD_RESPONSES)).collect();
+    let version_layer = map_response_with_state(shared.clone(), add_version_header);
     let server = Server {
         access: access.clone(),
         shared,
@@ -125,7 +127,15 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route_layer(from_fn_with_state(access, require_reader))
         .merge(public_routes)
         .fallback(async || ApiError::UnknownPath)
+        .layer(version_layer)
         .with_state(Arc::new(server))
+}
+
+/// Lets a program that lacks the active format version say so, instead of failing to decode `response`.
+async fn add_version_header(State(shared): State<Arc<Shared>>, mut response: Response) -> Response {
+    let version = shared.get_publication().view.governance.upgrade.active_version;
+    response.headers_mut().insert(FORMAT_VERSION_HEADER, version.into());
+    response
 }
 
 #[derive(Deserialize)]

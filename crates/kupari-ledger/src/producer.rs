@@ -1,6 +1,7 @@
 //! The block loop: select, execute, commit, and only then publish.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -321,6 +322,7 @@ impl Producer {
         let (Shared { membership, keys, .. }, Chain { head, contract, catalog }) =
             (&*self.shared, &mut self.chain);
         let transfer_count = contract.transfers().len();
+        contract.set_supported_version(self.shared.store.common_version.load(Ordering::Relaxed));
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
         let block = encode(&LedgerSigned::sign(membership.get(), &**keys, executed.block.clone()));

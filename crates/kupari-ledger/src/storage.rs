@@ -18,7 +18,7 @@ use kupari_contract::{Contract, ContractState};
 use kupari_mirror::{FileName, Manifest, Store};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::WalletTransfer;
+use kupari_types::ledger::{FormatVersion, WalletTransfer};
 use kupari_types::{Digest, Membership};
 use rustix::io::Errno;
 
@@ -38,6 +38,8 @@ pub(crate) type Storage = Store<DataDirectory>;
 /// The [`Store::state`] of a contract.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredState<S> {
+    /// First in every version, so that the mirror can declare it without decoding the rest.
+    format_version: FormatVersion,
     transfer_file_count: u64,
     /// The transfers after those in the files.
     last_transfers: Vec<WalletTransfer>,
@@ -94,6 +96,7 @@ pub(crate) fn install_base(storage: &mut Storage, contract: &Contract) -> Result
 pub(crate) fn encode_state(contract: &Contract) -> Vec<u8> {
     let (files, last_transfers) = contract.transfers().as_chunks::<TRANSFERS_PER_FILE>();
     encode(&StoredState {
+        format_version: contract.get_active_version(),
         transfer_file_count: files.len() as u64,
         last_transfers: last_transfers.to_vec(),
         contract: contract.state(),

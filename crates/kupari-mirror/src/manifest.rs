@@ -112,6 +112,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the encoded state after the latest block.
+    pub fn state(&self) -> &[u8] {
+        &self.state
+    }
+
     pub(crate) fn from_base(height: u64, state: Vec<u8>, files: Catalog) -> Self {
         let digest = Digest::compute(Domain::LedgerBase, &(height, &state, &files));
         let (head, records) = (Head { height, digest }, vec![Record { digest, files }]);

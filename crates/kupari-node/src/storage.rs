@@ -42,6 +42,7 @@ pub use backup::{
 };
 pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
+pub(crate) use directory::write_format_version;
 pub use directory::{SEARCH_INDEX_FILE, SEARCH_RUNS_DIRECTORY};
 pub(crate) use discarded_log::{
     has_discarded_log, read_discarded_log, remove_discarded_log, save_current_log,
@@ -100,7 +101,7 @@ pub struct Repair {
 pub enum StorageError {
     #[error("directory {path} is in use by a running node")]
     Locked { path: PathBuf },
-    #[error("{path} has format version {found}, but this program reads {READABLE_VERSIONS:?}")]
+    #[error("{path} has format version {found}, but this program reads {} to {}", READABLE_VERSIONS.start(), READABLE_VERSIONS.end())]
     UnknownFormat { path: PathBuf, found: u32 },
     #[error("{path} belongs to network {found}, not to network {expected}")]
     WrongNetwork { path: PathBuf, expected: Digest, found: Digest },

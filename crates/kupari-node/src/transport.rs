@@ -67,7 +67,6 @@ use self::connector::{Connector, Task};
 use self::endpoint::EndpointState;
 use self::forwarding::{Forwarding, is_envelope};
 use self::handshake::{Connection, Handshaker, Policy};
-pub use self::hello::WIRE_VERSION;
 pub use self::identity::DuplicateNodeError;
 use self::leader_hints::LeaderHints;
 use self::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
@@ -249,6 +248,11 @@ impl Transport {
     /// Sets whether this process runs from a restored log, and so may be a copy of a running node.
     pub fn set_restored(&self, is_restored: bool) {
         self.connector.handshaker.lock_policy().is_restored = is_restored;
+    }
+
+    /// Sets the format version that a remote node must support for a new link.
+    pub fn set_active_version(&self, version: kupari_types::ledger::FormatVersion) {
+        self.connector.handshaker.lock_policy().active_version = version;
     }
 
     fn update_role(&mut self, update: impl FnOnce(&mut Policy)) {

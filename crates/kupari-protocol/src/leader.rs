@@ -206,6 +206,11 @@ impl Leader {
         is_committee_outdated(&self.step, committed)
     }
 
+    /// Returns the view in the working state, which may be uncommitted and from a peer.
+    pub fn ledger_view(&self) -> &LedgerView {
+        self.step.state().ledger()
+    }
+
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
         self.chain.view_age.own_bound = bound;
     }

@@ -9,13 +9,14 @@ mod ledger;
 mod membership;
 mod read_hint;
 mod transfer;
+mod upgrade;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
+use kupari_types::ledger::{Governance, LedgerUpdate, ReplicaId, Transaction};
 use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -24,6 +25,7 @@ use forwarder::Forwarder;
 use height_poller::HeightPoller;
 use ledger::LedgerHealth;
 use transfer::Transfer;
+use upgrade::Versions;
 
 use crate::Tuning;
 use crate::api::{PaymentRequest, Request, RequestError};
@@ -80,6 +82,8 @@ pub struct NodeStatus {
     pub ledger_height: u64,
     /// The time since that block arrived.
     pub ledger_age_ms: u64,
+    /// The membership and the format versions in that block.
+    pub governance: Arc<Governance>,
     /// What the settlement watcher waits for.
     pub settlement: SettlementStatus,
     /// Why saved payments are not being settled, if this node knows a reason.
@@ -129,6 +133,7 @@ pub struct Node<H> {
     ledger_clock: LedgerClock,
     height_poller: HeightPoller,
     ledger_health: LedgerHealth,
+    versions: Versions,
     effects: VecDeque<Effect>,
 }
 
@@ -180,6 +185,7 @@ impl<H: HistoryStore> Node<H> {
             reset_write_count: None,
             ledger_update: None,
             ledger_health: LedgerHealth::default(),
+            versions: Versions::default(),
             height_poller: HeightPoller::default(),
             ledger_clock: LedgerClock::new(&membership),
             effects: VecDeque::new(),
@@ -197,6 +203,7 @@ impl<H: HistoryStore> Node<H> {
         node.apply_committed()?;
         node.witness.set_keys(&node.membership);
         node.follow_membership();
+        node.follow_active_version()?;
         Ok(node)
     }
 
@@ -294,6 +301,9 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_sibling_message(from, message)?
             }
             Input::SiblingLink { replica, is_connected } => {
+                if is_connected {
+                    self.send_versions(replica);
+                }
                 self.replica.handle_link(now, replica, is_connected);
                 self.witness.handle_sibling_link();
             }
@@ -336,6 +346,7 @@ impl<H: HistoryStore> Node<H> {
         self.replica.advance(now);
         self.update_leadership()?;
         let write_count = self.write_count;
+        self.follow_active_version()?;
         self.drain_replica();
         // The network waits for the batch or endorsement that a commit releases. Those leave now,
         // and the entry is applied in the next step, while they travel.
@@ -361,6 +372,8 @@ impl<H: HistoryStore> Node<H> {
         self.feed_stalls.sample_state(&self.committed, self.now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
+        self.follow_active_version()?;
+        self.announce_version();
         self.drain_replica();
         self.drain_leader();
         Ok(())
@@ -419,6 +432,7 @@ impl<H: HistoryStore> Node<H> {
             last_index: self.replica.get_last_index(),
             history_bytes: self.history_end.offset,
             ledger_height: ledger.height,
+            governance: ledger.governance.clone(),
             ledger_age_ms: self.get_block_age_ms(),
             settlement: self.watcher.get_status(),
             settlement_stall: self.find_settlement_stall(),
@@ -506,6 +520,9 @@ impl<H: HistoryStore> Node<H> {
             SiblingMessage::Witness(message) => self.handle_witness_message(from, *message),
             SiblingMessage::FetchIntactEntry { start } => self.send_intact_entry(from, start)?,
             SiblingMessage::IntactEntry(entry) => self.history.repair_entry(&entry)?,
+            SiblingMessage::Versions { active_version, newest_version } => {
+                self.handle_sibling_versions(from, active_version, newest_version)?
+            }
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,
         }
         Ok(())

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_replication::Write;
 use kupari_types::AccountId;
-use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::api::SettlementQuery;
+use kupari_types::ledger::{FormatVersion, TimeAnswer};
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
 
 use crate::WitnessTable;
@@ -132,6 +132,8 @@ pub enum SiblingMessage {
     FetchIntactEntry { start: HistoryPosition },
     /// The answer of a node that has it.
     IntactEntry(Arc<HistoryEntry>),
+    /// The format version of the sender's next messages, and the latest one that it supports.
+    Versions { active_version: FormatVersion, newest_version: FormatVersion },
 }
 
 /// An offset in one encoding of a page of history.

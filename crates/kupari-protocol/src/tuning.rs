@@ -2,6 +2,7 @@
 
 use kupari_replication::Timeouts;
 use kupari_types::MAX_BATCH_PAYMENTS;
+use kupari_types::ledger::{FormatVersion, NEWEST_FORMAT_VERSION};
 
 /// A node's timeouts and size limits. The simulator shrinks them to reach rare paths.
 #[derive(Clone, Debug)]
@@ -50,6 +51,8 @@ pub struct Tuning {
     /// How long a member that sent invalid data is ignored. Longer than an aggregator's turn, so
     /// that a Byzantine member can waste its time only once.
     pub ban_ms: u64,
+    /// The latest format version that the node supports. Only the simulator sets another than the program's.
+    pub newest_format_version: FormatVersion,
 }
 
 impl Default for Tuning {
@@ -73,6 +76,7 @@ impl Default for Tuning {
             details_timeout_ms: 60_000,
             receipt_backup_count: 3,
             ban_ms: 60_000,
+            newest_format_version: NEWEST_FORMAT_VERSION,
         }
     }
 }

@@ -16,6 +16,7 @@ mod relays;
 mod restores;
 mod seals;
 mod status;
+mod upgrades;
 
 use std::sync::Arc;
 

@@ -11,6 +11,7 @@ mod settled_head;
 mod settlement;
 mod signed;
 mod update;
+mod upgrade;
 pub mod v1;
 pub mod v7;
 mod view;
@@ -43,6 +44,10 @@ pub use self::signed::{
 };
 pub use self::update::{
     AcceptedHeads, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer, UpdateQuery,
+};
+pub use self::upgrade::{
+    ACTIVATION_BLOCK_COUNT, Activation, FORMAT_VERSION_HEADER, FORMAT_VERSIONS, FormatVersion,
+    INITIAL_FORMAT_VERSION, NEWEST_FORMAT_VERSION, OutdatedProgram, Upgrade, check_active_version,
 };
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, SignedRequest, WitnessRequest, WriterRecord};
@@ -310,6 +315,8 @@ pub enum Transaction {
     ConfirmApplication(Box<Application>),
     /// Publishes the sender's peer addresses.
     SetAddresses(AddressRecord),
+    /// States the latest format version that all of the sender's nodes support. It may fall.
+    SupportVersion(FormatVersion),
 }
 
 impl Transaction {

@@ -27,12 +27,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A Byzantine fault-tolerant payment network.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = describe_version())]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
     logging: logging::Args,
+}
+
+fn describe_version() -> &'static str {
+    let (first, last) = kupari_types::ledger::FORMAT_VERSIONS.into_inner();
+    format!("{} (format versions {first} to {last})", env!("CARGO_PKG_VERSION")).leak()
 }
 
 fn main() -> ExitCode {

@@ -98,7 +98,7 @@ def start_devnet(*options):
     devnet = Devnet(parent + "/net")
     try:
         result = devnet.run_command(
-            "up", "--members", 4, *([] if "--block-interval" in options else ["--block-interval", "1s"]), *options
+            "up", *([] if "--members" in options else ["--members", 4]), *([] if "--block-interval" in options else ["--block-interval", "1s"]), *options
         )
         assert result.returncode == 0, result.stderr
         yield devnet

@@ -128,6 +128,9 @@ pub struct Member {
     /// Whether this member has a link to it. Null outside the committee, and while this member has no leader.
     #[serde(default)]
     pub connected: Option<bool>,
+    /// The latest format version that all of its nodes support. Null outside the committee.
+    #[serde(default)]
+    pub newest_format_version: Option<u16>,
 }
 
 /// The response to a request that starts background work.

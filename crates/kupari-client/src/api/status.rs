@@ -73,6 +73,12 @@ pub struct Status {
     pub currency: Currency,
     /// This node's index among the member's nodes.
     pub replica: u8,
+    /// The release of this node's program.
+    #[serde(default)]
+    pub version: String,
+    /// The latest format version that it supports.
+    #[serde(default)]
+    pub newest_format_version: u16,
     /// Whether this node is in sync and the member can pay.
     pub ready: bool,
     /// What the node or the member waits for. Null if `ready`.
@@ -124,6 +130,15 @@ pub struct NodeStatus {
     pub ledger_height: u64,
     /// The age of that block, in whole block intervals.
     pub ledger_lag_blocks: u64,
+    /// The network's active format version in that block.
+    #[serde(default)]
+    pub format_version: u16,
+    /// The block in which the next format version becomes active, if its support lasts. Null unless it is scheduled.
+    #[serde(default)]
+    pub next_format_height: Option<u64>,
+    /// The time until `next_format_height`. Null if all of the member's nodes support that version.
+    #[serde(default)]
+    pub upgrade_deadline_seconds_left: Option<u64>,
     /// The end of the current settlement interval.
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]

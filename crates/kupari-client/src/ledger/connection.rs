@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::Credential;
 use kupari_types::ledger::api::compute_transfer_time;
+use kupari_types::ledger::{
+    Credential, FORMAT_VERSION_HEADER, NEWEST_FORMAT_VERSION, check_active_version,
+};
 use reqwest::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use tokio::time::{Instant, timeout_at};
@@ -92,6 +94,10 @@ impl Connection {
         if let Some(credential) = self.sign_challenge(&response) {
             *lock_credential() = Some(credential);
             response = send_with_credential(&request, Some(credential), timeout).await?;
+        }
+        let header = response.headers().get(FORMAT_VERSION_HEADER);
+        if let Some(version) = header.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            check_active_version(version, NEWEST_FORMAT_VERSION)?;
         }
         let status = response.status();
         let body = read_body(response).await?;

@@ -14,4 +14,5 @@ mod properties;
 mod restore;
 mod seals;
 mod settlements;
+mod upgrades;
 mod wallets;

@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +15,7 @@ use kupari_mirror::{Link, Request, Response};
 use kupari_types::Digest;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{FORMAT_VERSIONS, FormatVersion, INITIAL_FORMAT_VERSION};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::tls::{SERVER_NAME, create_tls_configs};
@@ -24,25 +26,28 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a read or write may make no progress. It includes the mirror's disk syncs.
 pub(super) const IO_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// What the two sides must agree on.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The two sides must have the same network, and a format version in common.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Hello {
-    version: u32,
+    versions: (FormatVersion, FormatVersion),
     network_id: Digest,
 }
 
 impl Hello {
     pub(super) fn new(network_id: Digest) -> Self {
-        Self { version: 8, network_id }
+        Self { versions: FORMAT_VERSIONS.into_inner(), network_id }
     }
 
-    pub(super) fn check_remote(self, remote: Self) -> io::Result<()> {
-        if remote == self {
-            return Ok(());
+    /// Returns the latest version that both sides support.
+    pub(super) fn negotiate_version(self, remote: Self) -> io::Result<FormatVersion> {
+        let ((first, last), (remote_first, remote_last)) = (self.versions, remote.versions);
+        let version = last.min(remote_last);
+        if remote.network_id == self.network_id && version >= first.max(remote_first) {
+            return Ok(version);
         }
         Err(io::Error::other(format!(
-            "the remote process has version {} and network {}, but this one has version {} and network {}",
-            remote.version, remote.network_id, self.version, self.network_id
+            "the remote process has versions {remote_first} to {remote_last} and network {}, but this one has versions {first} to {last} and network {}",
+            remote.network_id, self.network_id
         )))
     }
 }
@@ -74,6 +79,8 @@ pub(crate) struct TlsLink {
     address: Address,
     config: Arc<ClientConfig>,
     hello: Hello,
+    /// The result of the latest negotiation.
+    pub(super) common_version: Arc<AtomicU16>,
     stream: Option<StreamOwned<ClientConnection, TcpStream>>,
 }
 
@@ -84,7 +91,8 @@ impl TlsLink {
         network_id: Digest,
     ) -> anyhow::Result<Self> {
         let config = Arc::new(create_tls_configs(keys)?.0);
-        Ok(Self { address, config, hello: Hello::new(network_id), stream: None })
+        let common_version = Arc::new(INITIAL_FORMAT_VERSION.into());
+        Ok(Self { address, config, hello: Hello::new(network_id), common_version, stream: None })
     }
 
     fn connect_socket(&self) -> io::Result<TcpStream> {
@@ -124,7 +132,9 @@ impl Link for TlsLink {
             ClientConnection::new(self.config.clone(), name).map_err(io::Error::other)?;
         self.stream = Some(StreamOwned::new(connection, self.connect_socket()?));
         let hello = self.hello;
-        hello.check_remote(self.exchange_messages(&hello)?)
+        let version = hello.negotiate_version(self.exchange_messages(&hello)?)?;
+        self.common_version.store(version, Ordering::Relaxed);
+        Ok(())
     }
 
     fn send_request(&mut self, request: &Request) -> io::Result<Response> {

@@ -119,7 +119,7 @@ impl Server {
         let mut stream = self.acceptor.accept(socket).await?;
         let remote_hello = read_message(&mut stream).await?;
         write_message(&mut stream, &self.hello).await?;
-        self.hello.check_remote(remote_hello).map(|()| stream)
+        self.hello.negotiate_version(remote_hello).map(|_| stream)
     }
 }
 

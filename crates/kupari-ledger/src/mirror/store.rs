@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -56,6 +56,8 @@ pub(crate) struct MirrorStatus {
 pub(crate) struct MirroredStore {
     /// The lock is fair, so a block waits for at most one repair step and one confirmation.
     primary: Arc<Mutex<Primary>>,
+    /// The latest format version that both processes support.
+    pub(crate) common_version: Arc<AtomicU16>,
     pub(crate) status: watch::Sender<MirrorStatus>,
     /// The number of confirmations that have started.
     confirmation_count: AtomicU64,
@@ -74,6 +76,7 @@ impl MirroredStore {
     ) -> Result<Arc<Self>> {
         let link = TlsLink::new(address, keys, *membership.config.network_id())?;
         Ok(Arc::new(Self {
+            common_version: link.common_version.clone(),
             primary: Arc::new(Mutex::new(Primary::new(storage, link))),
             status: watch::Sender::default(),
             confirmation_count: AtomicU64::new(0),

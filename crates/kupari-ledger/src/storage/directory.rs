@@ -14,12 +14,13 @@ use kupari_files::{
 use kupari_mirror::{Disk, FileName, Manifest};
 use kupari_types::Digest;
 use kupari_types::encoding::encode;
+use kupari_types::ledger::{
+    FormatVersion, INITIAL_FORMAT_VERSION, NEWEST_FORMAT_VERSION, check_active_version,
+};
 
 use super::checksum::{self, describe_error, remove_file_if_present, replace_checked_file};
 use super::versions::preserve_other_version;
 
-/// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 8;
 /// Starts the payload of the state file.
 pub(super) const STATE_MARKER: [u8; 8] = *b"state-v8";
 pub(super) const STATE_FILE_NAME: &str = "state";
@@ -72,7 +73,7 @@ impl DataDirectory {
         let lock = create_directory().with_context(|| format!("cannot create {name}"))?;
         lock.try_lock().with_context(|| format!("another ledger process is using {name}"))?;
         // A killed process may have renamed the state without syncing that, and this one publishes it.
-        declare_format_version(root, FORMAT_VERSION)
+        declare_format_version(root, INITIAL_FORMAT_VERSION.into())
             .and_then(|()| sync_parent(&root.join(STATE_FILE_NAME)))
             .with_context(|| format!("cannot write to {name}"))?;
         let settlement_directory =
@@ -134,6 +135,11 @@ impl DataDirectory {
 impl Disk for DataDirectory {
     fn write_manifest(&mut self, manifest: &Manifest) -> io::Result<()> {
         self.check_in_place()?;
+        if let Some(&prefix) = manifest.state().first_chunk() {
+            let version = FormatVersion::from_le_bytes(prefix);
+            check_active_version(version, NEWEST_FORMAT_VERSION).map_err(io::Error::other)?;
+            declare_format_version(&self.root, version.into())?;
+        }
         let payload = encode(&(STATE_MARKER, self.network_id, manifest));
         replace_checked_file(&self.root.join(STATE_FILE_NAME), &payload)?;
         self.check_in_place()
@@ -177,10 +183,10 @@ pub(super) fn check_format_version(directory: &Path) -> Result<()> {
         "{} is the data directory of a node, not of a ledger",
         directory.display()
     );
-    let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
+    let version = read_format_version(directory).unwrap_or(INITIAL_FORMAT_VERSION.into());
     ensure!(
-        version == 1 || (3..=FORMAT_VERSION).contains(&version),
-        "{} has format version {version}, but this program reads 1 and 3 to {FORMAT_VERSION}",
+        version == 1 || (3..=NEWEST_FORMAT_VERSION.into()).contains(&version),
+        "{} has format version {version}, but this program reads 1 and 3 to {NEWEST_FORMAT_VERSION}",
         directory.display()
     );
     Ok(())

@@ -7,6 +7,7 @@ use kupari_client::api::{Health, LinkQuality, MemberStatus, NodeStatus, SiblingS
 use kupari_protocol::api::{self as core, AccountRequest, Request, RequestError, Response};
 use kupari_protocol::message;
 use kupari_types::Parameters;
+use kupari_types::ledger::NEWEST_FORMAT_VERSION;
 
 use super::authorization::Caller;
 use super::error::ApiError;
@@ -120,6 +121,8 @@ async fn collect_status(api: &Api) -> Status {
         network_id: membership.config.network_id().to_string(),
         currency: membership.config.currency(),
         replica: api.node.replica(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        newest_format_version: NEWEST_FORMAT_VERSION,
         ready: waiting_on.is_none(),
         waiting_on,
         checks,
@@ -153,6 +156,9 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
             0 => "this node has no ledger block yet; check ledger_url".to_owned(),
             _ => format!("the latest ledger block is {} intervals old", node.ledger_lag_blocks),
         });
+    }
+    if let Some(seconds) = node.and_then(|node| node.upgrade_deadline_seconds_left) {
+        warnings.push(format!("the next format version becomes active in {seconds} s, and nodes without it then stop; install the later release on each of the member's nodes"));
     }
     if let Some(member) = member.filter(|member| member.abstained_payer_count > 0) {
         let count = member.abstained_payer_count;
@@ -193,6 +199,13 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         Some(status.settlement.checkpoint_height).filter(|&height| height > 0);
     let window_end_height =
         last_checkpoint_height.map(|height| height.saturating_add(challenge_window_blocks));
+    let upgrade = &status.governance.upgrade;
+    let next_format_height = upgrade.activation.map(|activation| activation.get_height());
+    let supported_version =
+        match status.governance.can_announce_version(node.membership(), node.member()) {
+            true => upgrade.get_member_version(node.member()).min(NEWEST_FORMAT_VERSION),
+            false => NEWEST_FORMAT_VERSION,
+        };
     let links = local.sibling_links.iter();
     Some(NodeStatus {
         leading: status.is_leading,
@@ -208,6 +221,11 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         archived_bytes: local.archived_bytes,
         ledger_height: status.ledger_height,
         ledger_lag_blocks: ledger_age_ms / block_interval_ms,
+        format_version: upgrade.active_version,
+        next_format_height,
+        upgrade_deadline_seconds_left: next_format_height
+            .filter(|_| supported_version <= upgrade.active_version)
+            .map(compute_seconds_left),
         next_settlement_at: status.settlement.next_settlement_ms.map(to_timestamp),
         uncovered_payer_count: status.settlement.uncovered_payer_count,
         last_checkpoint_height,

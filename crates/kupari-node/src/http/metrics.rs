@@ -75,6 +75,12 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
         ("challenge_deadline_blocks", "Blocks left to answer on the ledger", block_count)
     });
     let optional_gauges = [
+        ("format_version", "The network's active format version", Some(node.format_version.into())),
+        (
+            "upgrade_deadline_seconds",
+            "Time until a format version becomes active that a node of this member lacks",
+            node.upgrade_deadline_seconds_left,
+        ),
         (
             "challenge_deadline_seconds",
             "Time left to answer on the ledger",
@@ -203,7 +209,7 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
     }
     let versions = [
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
-        ("wire_version", crate::transport::WIRE_VERSION.to_string()),
+        ("wire_version", kupari_types::ledger::NEWEST_FORMAT_VERSION.to_string()),
     ];
     registry.register("build", "The release of this node", Info::new(versions));
     let mut text = String::new();

@@ -97,7 +97,8 @@ pub fn create_backup(
             let base = (base.as_path(), read_base_end(base, identity)?);
             let summary =
                 copy_increment(data_directory, &stored, base, staging.path(), cancellation)?;
-            write_log(&stored, identity, staging.path(), cancellation).map(|()| summary)?
+            write_log(data_directory, &stored, identity, staging.path(), cancellation)
+                .map(|()| summary)?
         }
         None => copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?,
     };
@@ -262,7 +263,7 @@ fn copy_verified(
         output.append(encoded, next)
     })?;
     output.sync()?;
-    write_log(stored, identity, destination, cancellation).map(|()| summary)
+    write_log(source, stored, identity, destination, cancellation).map(|()| summary)
 }
 
 /// Returns the end of the history in the backup `base`, which must belong to the member of `identity`.
@@ -292,14 +293,15 @@ fn copy_increment(
     output.finish().map(|()| summary)
 }
 
-/// Completes the backup in `destination` with `stored`, which is marked as restored.
+/// Completes the backup in `destination` with the log `stored` of `source`, which is marked as restored.
 fn write_log(
+    source: &Path,
     stored: &StoredLog,
     identity: Identity,
     destination: &Path,
     cancellation: &CancellationToken,
 ) -> io::Result<()> {
-    directory::write_format_version(destination)?;
+    directory::write_format_version(destination, directory::get_copied_version(source))?;
     write_restore_marker(destination, stored)?;
     for file_index in 0..LOG_FILES.len() {
         let number = file_index as u64 + 1;

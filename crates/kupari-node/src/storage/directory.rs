@@ -2,20 +2,20 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub(super) use kupari_files::FORMAT_FILE;
 use kupari_files::{declare_format_version, read_format_version};
+use kupari_types::ledger::{FormatVersion, INITIAL_FORMAT_VERSION, NEWEST_FORMAT_VERSION};
 
 use super::StorageError;
 use super::file::{create_directory, describe_error, get_parent};
 
-/// The version of every file format that this program writes.
-pub(super) const FORMAT_VERSION: u32 = 8;
-/// It reads every file of versions 2 to 7. So a migration only declares the new version, before it
-/// writes anything else, and a crash at any point leaves a directory that opens.
-pub(super) const READABLE_VERSIONS: [u32; 7] = [2, 3, 4, 5, 6, 7, FORMAT_VERSION];
+/// This program reads every file of versions 2 to 7. So a migration only declares the initial version,
+/// before it writes anything else, and a crash at any point leaves a directory that opens.
+pub(super) const READABLE_VERSIONS: RangeInclusive<u32> = 2..=NEWEST_FORMAT_VERSION as u32;
 
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
 pub(super) const END_RECORD_FILE: &str = "durable-end";
@@ -96,7 +96,7 @@ pub(super) fn check_node_directory(directory: &Path) -> Result<(), StorageError>
 }
 
 /// Refuses the ledger's directory, and one that declares an unknown format version. A missing or
-/// unreadable declaration is harmless: the log's checksums cover the version too.
+/// unreadable declaration is harmless, unless the program is also older than the data.
 pub(super) fn check_format_version(directory: &Path) -> Result<(), StorageError> {
     check_node_directory(directory)?;
     match read_format_version(directory) {
@@ -106,8 +106,14 @@ pub(super) fn check_format_version(directory: &Path) -> Result<(), StorageError>
     }
 }
 
-/// Durably declares [`FORMAT_VERSION`], which earlier programs refuse.
-pub(super) fn write_format_version(directory: &Path) -> io::Result<()> {
+/// Returns the version that a copy of `directory` must declare. Call it after reading the log.
+pub(super) fn get_copied_version(directory: &Path) -> FormatVersion {
+    let declared = read_format_version(directory).and_then(|version| version.try_into().ok());
+    declared.unwrap_or(NEWEST_FORMAT_VERSION).max(INITIAL_FORMAT_VERSION)
+}
+
+/// Durably declares at least `version`, so that programs without it refuse the directory.
+pub(crate) fn write_format_version(directory: &Path, version: FormatVersion) -> io::Result<()> {
     let path = directory.join(FORMAT_FILE);
-    declare_format_version(directory, FORMAT_VERSION).map_err(describe_error("write", &path))
+    declare_format_version(directory, version.into()).map_err(describe_error("write", &path))
 }

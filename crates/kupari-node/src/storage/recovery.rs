@@ -46,7 +46,7 @@ pub(super) fn recover_storage(
     let (is_copy, has_current_generation) = (scan.is_copy(), scan.has_current_generation());
     let LogScan { generations, invalid_files, end_error, .. } = scan;
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
-    directory::write_format_version(path)?;
+    directory::write_format_version(path, kupari_types::ledger::INITIAL_FORMAT_VERSION)?;
     remove_abandoned_files(path);
     // The writes below may need that space.
     if let Err(error) = release_archived_bytes(path) {

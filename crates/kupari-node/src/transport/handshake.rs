@@ -12,7 +12,7 @@ use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::encoding::encode;
-use kupari_types::ledger::ReplicaId;
+use kupari_types::ledger::{FormatVersion, INITIAL_FORMAT_VERSION, ReplicaId};
 use kupari_types::{LatestMembership, MemberSet};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
@@ -66,6 +66,7 @@ pub(super) struct Policy {
     pub is_leading: bool,
     pub is_standby: bool,
     pub is_restored: bool,
+    pub active_version: FormatVersion,
     /// The factor by which timeouts and retry delays are longer than normal.
     pub slowdown: u32,
     pub identities: Identities,
@@ -90,6 +91,7 @@ impl Policy {
             is_leading,
             is_standby,
             is_restored: false,
+            active_version: INITIAL_FORMAT_VERSION,
             slowdown: 1,
             identities,
             stopped_siblings,
@@ -196,7 +198,9 @@ impl Handshaker {
                 replica_count: self.replica_count,
                 process: self.lock_policy().get_process(),
             };
-            let welcome = self.limit_time(HELLO_TIMEOUT, hello.send(&mut tcp_stream)).await??;
+            let version = self.lock_policy().active_version;
+            let welcome =
+                self.limit_time(HELLO_TIMEOUT, hello.send(&mut tcp_stream, version)).await??;
             // Only the welcome shows that the sibling runs: the kernel accepts connections before that.
             if remote.member == self.local.member && self.lock_policy().is_restored {
                 let slowdown = self.lock_policy().slowdown;
@@ -223,9 +227,11 @@ impl Handshaker {
     /// Authenticates an accepted connection.
     pub async fn accept(&self, mut tcp_stream: TcpStream) -> Result<Connection, HandshakeError> {
         let handshake = async {
-            let source = tcp_stream.peer_addr()?.ip();
+            let (source, version) =
+                (tcp_stream.peer_addr()?.ip(), self.lock_policy().active_version);
             let (hello, welcome) =
-                Hello::receive(&mut tcp_stream, |hello| self.admit_hello(source, hello)).await?;
+                Hello::receive(&mut tcp_stream, version, |hello| self.admit_hello(source, hello))
+                    .await?;
             let remote = hello.dialer;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let remote_key = self.find_key(remote)?;

@@ -5,6 +5,7 @@
 //! listener: "KUPARI", wire version (u16, big-endian), 0 and a Welcome, or 1 and a Refusal
 //! ```
 //!
+//! Each side states the active format version that it knows, and the other must support that.
 //! The first eight bytes are the same in every version. Nothing here is authenticated, so it can
 //! only make a connection fail: the dialer repeats the hello and the welcome inside TLS.
 
@@ -13,13 +14,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{FORMAT_VERSIONS, FormatVersion};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::NodeId;
 
-/// The version of everything that nodes send each other.
-pub const WIRE_VERSION: u16 = 8;
 const MAGIC: &[u8; 6] = b"KUPARI";
 const HELLO_BYTES: usize = 48;
 const WELCOME_BYTES: usize = 10;
@@ -87,7 +87,7 @@ pub(super) enum Refusal {
 pub(super) enum HandshakeError {
     #[error("the remote end is not a Kupari node")]
     Magic,
-    #[error("the remote wire version is {0}, but this program supports only {WIRE_VERSION}")]
+    #[error("the remote wire version is {0}, but this program supports only {first} to {last}", first = FORMAT_VERSIONS.start(), last = FORMAT_VERSIONS.end())]
     WireVersion(u16),
     #[error("refused: {0}")]
     Refused(#[from] Refusal),
@@ -105,8 +105,12 @@ pub(super) enum HandshakeError {
 
 impl Hello {
     /// Sends the hello and waits for the listener's verdict.
-    pub async fn send(&self, stream: &mut TcpStream) -> Result<Welcome, HandshakeError> {
-        stream.write_all(&encode_with_prefix(self)).await?;
+    pub async fn send(
+        &self,
+        stream: &mut TcpStream,
+        version: FormatVersion,
+    ) -> Result<Welcome, HandshakeError> {
+        stream.write_all(&encode_with_prefix(version, self)).await?;
         read_prefix(stream).await?;
         match stream.read_u8().await? {
             0 => Ok(read_value::<_, WELCOME_BYTES>(stream).await?),
@@ -117,11 +121,12 @@ impl Hello {
     /// Reads a hello and answers it with the verdict of `admit`.
     pub async fn receive(
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        version: FormatVersion,
         admit: impl FnOnce(&Self) -> Result<Welcome, Refusal>,
     ) -> Result<(Self, Welcome), HandshakeError> {
         let prefix = read_prefix(stream).await;
         if let Err(HandshakeError::WireVersion(_)) = prefix {
-            stream.write_all(&encode_verdict(Err(Refusal::WireVersion))).await?;
+            stream.write_all(&encode_verdict(version, Err(Refusal::WireVersion))).await?;
             // Closing with unread input sends a reset, which can destroy the refusal in transit.
             stream.shutdown().await?;
             tokio::io::copy(&mut stream.take(MAX_DISCARDED_BYTES), &mut tokio::io::sink()).await?;
@@ -129,7 +134,7 @@ impl Hello {
         prefix?;
         let hello = read_value::<_, HELLO_BYTES>(stream).await?;
         let verdict = admit(&hello);
-        stream.write_all(&encode_verdict(verdict)).await?;
+        stream.write_all(&encode_verdict(version, verdict)).await?;
         Ok((hello, verdict?))
     }
 
@@ -153,15 +158,15 @@ async fn read_value<T: BorshDeserialize, const BYTE_COUNT: usize>(
     decode(&bytes)
 }
 
-fn encode_verdict(verdict: Result<Welcome, Refusal>) -> Vec<u8> {
+fn encode_verdict(version: FormatVersion, verdict: Result<Welcome, Refusal>) -> Vec<u8> {
     match verdict {
-        Ok(welcome) => encode_with_prefix(&(0_u8, welcome)),
-        Err(refusal) => encode_with_prefix(&(1_u8, refusal)),
+        Ok(welcome) => encode_with_prefix(version, &(0_u8, welcome)),
+        Err(refusal) => encode_with_prefix(version, &(1_u8, refusal)),
     }
 }
 
-fn encode_with_prefix(body: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(MAGIC, WIRE_VERSION.to_be_bytes(), body))
+fn encode_with_prefix(version: FormatVersion, body: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(MAGIC, version.to_be_bytes(), body))
 }
 
 async fn read_prefix(stream: &mut (impl AsyncRead + Unpin)) -> Result<(), HandshakeError> {
@@ -170,7 +175,7 @@ async fn read_prefix(stream: &mut (impl AsyncRead + Unpin)) -> Result<(), Handsh
     let [magic @ .., high, low] = prefix;
     match u16::from_be_bytes([high, low]) {
         _ if magic != *MAGIC => Err(HandshakeError::Magic),
-        WIRE_VERSION => Ok(()),
+        version if FORMAT_VERSIONS.contains(&version) => Ok(()),
         version => Err(HandshakeError::WireVersion(version)),
     }
 }

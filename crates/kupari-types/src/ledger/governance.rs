@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AddressRecord, ApplicationTerms, Motion};
+use super::{AddressRecord, ApplicationTerms, Motion, Upgrade};
 use crate::crypto::PublicKey;
 use crate::{
     AccountId, Certificate, Committee, Digest, Epoch, Generation, Head, MemberSet, Membership,
@@ -68,6 +68,8 @@ pub struct Governance {
     pub ready_heights: BTreeMap<AccountId, u64>,
     /// The block since which a handover waits without a ready quorum of the present committee.
     pub stall_height: Option<u64>,
+    /// The format versions.
+    pub upgrade: Upgrade,
     /// Whether an owner has dissolved the network.
     pub is_dissolved: bool,
 }
@@ -115,6 +117,12 @@ impl Governance {
     /// Returns the number of settlements before `account` existed. It has no statements for them.
     pub fn get_earlier_settlement_count(&self, account: AccountId) -> u64 {
         self.earlier_settlement_counts.get(&account).copied().unwrap_or(0)
+    }
+
+    /// Returns whether the format version of `account` counts, or may count after the next handover.
+    pub fn can_announce_version(&self, membership: &Membership, account: AccountId) -> bool {
+        self.arrivals.contains(account)
+            || membership.get_latest_committees().iter().any(|it| it.contains(account))
     }
 
     /// Returns the owner of `account`.

@@ -5,8 +5,10 @@ use kupari_types::encoding::encode;
 
 use super::LogEnd;
 use crate::storage::Identity;
-use crate::storage::directory::{FORMAT_VERSION, READABLE_VERSIONS};
+use crate::storage::directory::READABLE_VERSIONS;
 
+/// The format version that a frame's checksum covers. It does not follow the network's active version.
+const FRAME_VERSION: u32 = 8;
 /// Frames start at multiples of this.
 pub(super) const SECTOR_BYTES: usize = 512;
 
@@ -52,7 +54,7 @@ impl FrameHeader {
 
     /// Returns the bytes that start a frame at `offset`.
     pub fn encode(&self, offset: u64) -> Vec<u8> {
-        encode(&(self, self.compute_checksum(FORMAT_VERSION, offset)))
+        encode(&(self, self.compute_checksum(FRAME_VERSION, offset)))
     }
 
     /// Returns the header at `offset` of the file `contents`, if there is a valid one.
@@ -64,7 +66,7 @@ impl FrameHeader {
     pub fn decode_with_version(contents: &[u8], offset: usize) -> Option<(Self, u32)> {
         let (header, checksum) = <(Self, u32)>::deserialize(&mut contents.get(offset..)?).ok()?;
         let is_valid = |&version: &u32| checksum == header.compute_checksum(version, offset as u64);
-        Some((header, READABLE_VERSIONS.into_iter().find(is_valid)?))
+        Some((header, READABLE_VERSIONS.into_iter().rfind(is_valid)?))
     }
 
     /// Returns whether a header of `generation` was written at `offset` of the file `contents`, even

@@ -10,7 +10,7 @@ use super::super::hello::{Hello, Refusal};
 use super::super::reader::{Received, read_frames};
 use super::*;
 
-/// A change here needs a new [`WIRE_VERSION`].
+/// A change here needs a new format version.
 #[test]
 fn wire_format_of_the_hello_is_unchanged() {
     let fields = [&[7; 32][..], &[1, 0, 2], &[3, 0, 1], &[3], &9u64.to_le_bytes(), &[1]];
@@ -37,10 +37,10 @@ async fn fuzz_hello() {
     let handshaker = fixture.create_handshaker(create_node_id(0, 1), 0);
     handshaker.lock_policy().is_leading = true;
     let valid = fixture.create_hello();
-    for bytes in iter_mutations(&encode(&(b"KUPARI", WIRE_VERSION.to_be_bytes(), valid))) {
+    for bytes in iter_mutations(&encode(&(b"KUPARI", 8_u16.to_be_bytes(), valid))) {
         let mut stream = tokio::io::join(&bytes[..], tokio::io::sink());
         let admit = |hello: &Hello| handshaker.admit_hello(Ipv4Addr::LOCALHOST.into(), hello);
-        if let Ok((hello, _)) = Hello::receive(&mut stream, admit).await {
+        if let Ok((hello, _)) = Hello::receive(&mut stream, 8, admit).await {
             assert_eq!((hello.network_id, hello.listener), (valid.network_id, valid.listener));
             assert!(
                 fixture.network.membership.registry.contains(hello.dialer.member)

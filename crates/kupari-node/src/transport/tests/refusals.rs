@@ -63,7 +63,7 @@ async fn invalid_hello_gets_the_matching_refusal() {
         (valid, Refusal::NotLeading),
     ];
     for (hello, expected) in cases {
-        let result = hello.send(&mut fixture.connect_tcp().await).await;
+        let result = hello.send(&mut fixture.connect_tcp().await, 8).await;
         assert!(matches!(result, Err(HandshakeError::Refused(it)) if it == expected), "{result:?}");
     }
 }
@@ -83,8 +83,8 @@ async fn dialer_names_an_unknown_wire_version() {
     let mut stream = fixture.connect_tcp().await;
     let (mut future_node, _) = fixture.listeners[0][1].accept().await.unwrap();
     future_node.write_all(b"KUPARI\x00\x63").await.unwrap();
-    let error = fixture.create_hello().send(&mut stream).await.unwrap_err().to_string();
-    assert_eq!(error, "the remote wire version is 99, but this program supports only 8");
+    let error = fixture.create_hello().send(&mut stream, 8).await.unwrap_err().to_string();
+    assert_eq!(error, "the remote wire version is 99, but this program supports only 8 to 8");
 }
 
 #[tokio::test]
@@ -114,7 +114,7 @@ async fn hello_that_was_altered_in_transit_gets_no_link() {
     let fixture = Fixture::new(2);
     let mut node = fixture.start_listening_leader(0, 1);
     let (mut tcp_stream, hello) = (fixture.connect_tcp().await, fixture.create_hello());
-    let welcome = hello.send(&mut tcp_stream).await.unwrap();
+    let welcome = hello.send(&mut tcp_stream, 8).await.unwrap();
     let (tls, key) = (Tls::new(&fixture.network.keys[1]), fixture.network.keys[0].get_public_key());
     let mut stream = tls.unwrap().connect(BufReader::new(tcp_stream), &key).await.unwrap();
     stream
@@ -152,5 +152,5 @@ async fn idle_connections_are_evicted_and_do_not_lock_members_out() {
     node.expect_link(create_peer(1), true).await;
     // An eviction closed this one. The handshake timeout would have closed the last one too.
     assert_eq!(read_until_closed(idle_streams.remove(0)).await, b"");
-    fixture.create_hello().send(idle_streams.last_mut().unwrap()).await.unwrap();
+    fixture.create_hello().send(idle_streams.last_mut().unwrap(), 8).await.unwrap();
 }

@@ -1,6 +1,6 @@
 //! Golden files of the current wire version, one for each variant of each message type.
 //!
-//! Unlike stored formats, these may change, together with `WIRE_VERSION`.
+//! Unlike stored formats, these may change, together with `NEWEST_FORMAT_VERSION`.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -65,7 +65,7 @@ fn check_files<T: Message>(type_name: &str, update_samples: Option<Vec<Vec<u8>>>
     assert!(
         paths.is_empty(),
         "the wire format of {paths:?} changed; if that is intended, run `{UPDATE_COMMAND}`, and \
-         raise WIRE_VERSION unless its value is unreleased"
+         raise NEWEST_FORMAT_VERSION unless its value is unreleased"
     );
 }
 

@@ -100,12 +100,12 @@ async fn alert_rules_and_dashboard_use_only_exported_metrics() {
     cluster.pay("a", 0, 1, 5).await;
     let rules = include_str!("../../../../../packaging/prometheus/alerts.yml");
     let dashboard = include_str!("../../../../../packaging/grafana/dashboard.json");
+    /// These exist only during a challenge, and while a member is late for an upgrade.
+    const CONDITIONAL_GAUGES: [&str; 2] =
+        ["kupari_challenge_deadline_blocks", "kupari_upgrade_deadline_seconds"];
     let list_names = |text: &'static str| {
         let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
-        // That gauge exists only during a challenge.
-        words.filter(|&word| {
-            word.starts_with("kupari_") && word != "kupari_challenge_deadline_blocks"
-        })
+        words.filter(|&word| word.starts_with("kupari_") && !CONDITIONAL_GAUGES.contains(&word))
     };
     let is_exported = |metrics: &str, name: &str| {
         metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name))
