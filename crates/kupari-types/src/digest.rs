@@ -4,7 +4,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest as _, Sha256};
+use sha2::block_api::compress256;
 
 /// The purpose of a hash or signature. It is the first byte of every hash input, so a value made
 /// for one purpose is never valid for another. The numbers are part of the format.
@@ -88,29 +88,63 @@ pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 impl Digest {
     /// Hashes `domain` followed by the canonical encoding of `value`.
     pub fn compute<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Self {
-        let mut writer = HashWriter { hasher: Sha256::new(), buffer: [0; BUFFER_BYTES], length: 1 };
-        writer.buffer[0] = domain as u8;
+        let mut writer = HashWriter::new(domain);
         value.serialize(&mut writer).expect("writing to a hash cannot fail");
-        writer.hasher.update(&writer.buffer[..writer.length]);
-        Self(writer.hasher.finalize().into())
+        Self(writer.finish())
     }
 }
 
+const BLOCK_BYTES: usize = 64;
 /// Holds a header, or a node of any tree.
-const BUFFER_BYTES: usize = 256;
+const BUFFER_BYTES: usize = 4 * BLOCK_BYTES;
+/// The initial hash value of SHA-256 (FIPS 180-4, section 5.3.3).
+const INITIAL_STATE: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
 
-/// Collects the fields of a value, because each call of the hasher costs about as much as a block.
+/// Collects and pads a value in place, so that most digests take one call of the compression function.
+/// With `Sha256`, each call and the padding cost about as much as a block.
 struct HashWriter {
-    hasher: Sha256,
-    buffer: [u8; BUFFER_BYTES],
+    state: [u32; 8],
+    /// Zero from `length` on. Its last block is for the padding.
+    buffer: [u8; BUFFER_BYTES + BLOCK_BYTES],
     length: usize,
+    compressed_bytes: usize,
 }
 
 impl HashWriter {
+    #[inline]
+    fn new(domain: Domain) -> Self {
+        let mut buffer = [0; BUFFER_BYTES + BLOCK_BYTES];
+        buffer[0] = domain as u8;
+        Self { state: INITIAL_STATE, buffer, length: 1, compressed_bytes: 0 }
+    }
+
+    /// Takes `bytes` that do not fit into the buffer.
     #[inline(never)]
     fn write_through(&mut self, bytes: &[u8]) {
-        self.hasher.update(&self.buffer[..std::mem::take(&mut self.length)]);
-        self.hasher.update(bytes);
+        let buffered_bytes = self.length.next_multiple_of(BLOCK_BYTES);
+        let (first_bytes, later_bytes) = bytes.split_at(buffered_bytes - self.length);
+        self.buffer[self.length..buffered_bytes].copy_from_slice(first_bytes);
+        compress256(&mut self.state, self.buffer[..buffered_bytes].as_chunks().0);
+        let (blocks, last_bytes) = later_bytes.as_chunks();
+        compress256(&mut self.state, blocks);
+        self.compressed_bytes += buffered_bytes + size_of_val(blocks);
+        self.buffer.fill(0);
+        self.buffer[..last_bytes.len()].copy_from_slice(last_bytes);
+        self.length = last_bytes.len();
+    }
+
+    /// Pads as in FIPS 180-4, section 5.1.1.
+    fn finish(&mut self) -> [u8; 32] {
+        let bit_count = (8 * (self.compressed_bytes + self.length) as u64).to_be_bytes();
+        let end = (self.length + 1 + bit_count.len()).next_multiple_of(BLOCK_BYTES);
+        self.buffer[self.length] = 0x80;
+        self.buffer[end - bit_count.len()..end].copy_from_slice(&bit_count);
+        compress256(&mut self.state, self.buffer[..end].as_chunks().0);
+        let mut output = [0; 32];
+        output.copy_from_slice(self.state.map(u32::to_be_bytes).as_flattened());
+        output
     }
 }
 
@@ -122,7 +156,7 @@ impl io::Write for HashWriter {
 
     #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match self.buffer.get_mut(self.length..self.length + bytes.len()) {
+        match self.buffer[..BUFFER_BYTES].get_mut(self.length..self.length + bytes.len()) {
             Some(free) => {
                 free.copy_from_slice(bytes);
                 self.length += bytes.len();
@@ -146,5 +180,25 @@ impl fmt::Display for Digest {
 impl fmt::Debug for Digest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest as _, Sha256};
+
+    use super::*;
+    use crate::encoding::encode;
+
+    #[test]
+    fn digest_is_sha_256_for_all_lengths_of_two_fields() {
+        let bytes = Vec::from_iter((0..700_u32).map(|index| (index * 7 + 1) as u8));
+        for first_length in 0..=330 {
+            for second_length in (0..=70).chain([250, 700]) {
+                let value = (&bytes[..first_length], &bytes[..second_length]);
+                let expected = Sha256::digest(encode(&(Domain::Row as u8, value)));
+                assert_eq!(Digest::compute(Domain::Row, &value).0[..], expected[..]);
+            }
+        }
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{create_decode_error, decode, decode_varint, write_varint};
+use super::{create_decode_error, decode, decode_varint, encode_varint};
 
 /// The longest encoding of one value. It bounds what a few input bytes can expand to.
 const MAX_VALUE_BYTES: u64 = 1 << 16;
@@ -23,7 +23,7 @@ const MIN_KEPT_BYTES: usize = 3;
 #[derive(Default)]
 pub struct DeltaCodec {
     previous: Vec<u8>,
-    /// The buffer for the run that is being read.
+    /// The buffer for the run that is being read, or for the value that is being written.
     run: Vec<u8>,
 }
 
@@ -34,11 +34,19 @@ fn read_count(reader: &mut impl Read, limit: u64) -> io::Result<usize> {
 
 /// Iterates over the runs that turn `previous` into `current`, which has the same length.
 fn iter_runs<'a>(previous: &'a [u8], current: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
-    let is_kept = |index: usize| current.get(index) == previous.get(index);
     let mut end = 0;
     std::iter::from_fn(move || {
-        let start = (end..current.len()).find(|&index| !is_kept(index))?;
-        end = (start..).find(|&index| (index..index + MIN_KEPT_BYTES).all(is_kept))?;
+        let mut are_kept = previous[end..].iter().zip(&current[end..]).map(|(old, new)| old == new);
+        let start = end + are_kept.position(|is_kept| !is_kept)?;
+        let (mut length, mut kept_count) = (1, 0);
+        for is_kept in are_kept {
+            kept_count = if is_kept { kept_count + 1 } else { 0 };
+            length += 1;
+            if kept_count == MIN_KEPT_BYTES {
+                break;
+            }
+        }
+        end = start + length - kept_count;
         Some(start..end)
     })
 }
@@ -55,24 +63,25 @@ impl DeltaCodec {
         value: &impl BorshSerialize,
         writer: &mut impl Write,
     ) -> io::Result<()> {
-        let current = borsh::to_vec(value)?;
+        let current = &mut self.run;
+        current.clear();
+        value.serialize(current)?;
         let length = current.len();
         assert!(length as u64 <= MAX_VALUE_BYTES, "callers bound the size of a value");
         self.previous.resize(length, 0);
-        let mut output = Vec::with_capacity(length + 8);
-        write_varint(&mut output, length as u64);
+        encode_varint(&(length as u64), writer)?;
         let mut offset = 0;
-        for run in iter_runs(&self.previous, &current) {
-            write_varint(&mut output, (run.start - offset) as u64);
-            write_varint(&mut output, run.len() as u64);
+        for run in iter_runs(&self.previous, current) {
+            encode_varint(&((run.start - offset) as u64), writer)?;
+            encode_varint(&(run.len() as u64), writer)?;
             offset = run.end;
-            output.extend_from_slice(&current[run]);
+            writer.write_all(&current[run])?;
         }
         if offset < length {
-            write_varint(&mut output, (length - offset) as u64);
+            encode_varint(&((length - offset) as u64), writer)?;
         }
-        self.previous = current;
-        writer.write_all(&output)
+        std::mem::swap(&mut self.previous, current);
+        Ok(())
     }
 
     /// Reads the next value. After an error, the codec must be dropped.
