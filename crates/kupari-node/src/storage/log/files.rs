@@ -12,8 +12,8 @@ use super::frame::{FrameHeader, GenerationId, get_frame_length};
 use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
 use crate::storage::file::{
-    AlignedBuffer, BLOCK_BYTES, DataFile, create_external_change_error, inspect_required_file,
-    is_media_error, sync_directory,
+    BLOCK_BYTES, DataFile, create_external_change_error, inspect_required_file, is_media_error,
+    sync_directory,
 };
 
 /// A file grows to a multiple of this, so that most commits neither allocate nor change its length.
@@ -31,8 +31,8 @@ pub(in crate::storage) struct LogFiles {
     file_length: u64,
     generation: GenerationId,
     offset: u64,
-    /// The bytes between the last block boundary and `offset`. Direct I/O writes whole blocks, so
-    /// the next frame writes them again, unchanged, as the page cache would.
+    /// The bytes between the last block boundary and `offset`. The next frame writes them again,
+    /// unchanged, because the kernel would read a block that is written in part.
     partial_block: Vec<u8>,
     /// The whole block before `partial_block`, if there is one.
     previous_block: Vec<u8>,
@@ -70,7 +70,7 @@ impl LogFiles {
         number: u64,
         identity: Identity,
     ) -> io::Result<Self> {
-        let file = DataFile::open(&directory.join(LOG_FILES[file_index]))?.with_direct_io();
+        let file = DataFile::open(&directory.join(LOG_FILES[file_index]))?;
         let previous_length = file.get_length()?;
         let file_length =
             previous_length.next_multiple_of(GROWTH_BYTES).min(MAX_RETAINED_FILE_BYTES);
@@ -112,8 +112,7 @@ impl LogFiles {
             self.file.allocate(self.file_length)?;
         }
 
-        let mut buffer = AlignedBuffer::default();
-        let bytes = buffer.allocate_zeroed((write_end - write_start) as usize);
+        let bytes = &mut vec![0; (write_end - write_start) as usize][..];
         let (partial_block, frame) = bytes.split_at_mut(self.partial_block.len());
         partial_block.copy_from_slice(&self.partial_block);
         let (header, body) = frame.split_at_mut(FrameHeader::LENGTH);
@@ -139,9 +138,10 @@ impl LogFiles {
 
     /// Reads back the `bytes` just written at `write_start`, and the block before them. The commit's
     /// modification time hides a concurrent overwrite, but any older copy of the file lacks its end.
+    /// An overwrite replaces the cached pages too, so the read need not reach the device.
     fn check_tail(&self, bytes: &[u8], write_start: u64) -> io::Result<()> {
-        let (mut buffer, previous_length) = (AlignedBuffer::default(), self.previous_block.len());
-        let contents = buffer.allocate_zeroed(previous_length + bytes.len());
+        let previous_length = self.previous_block.len();
+        let contents = &mut vec![0; previous_length + bytes.len()][..];
         match self.file.read_at(contents, write_start - previous_length as u64) {
             // It is no evidence of an overwrite, and the sync has made the write durable.
             Err(error) if is_media_error(&error) => return Ok(()),
@@ -178,10 +178,9 @@ impl LogFiles {
             return Ok(());
         }
         self.file.check_in_place(self.offset)?;
-        let (mut buffer, length) = (AlignedBuffer::default(), self.offset as usize);
-        let contents = buffer.allocate_zeroed(length.next_multiple_of(BLOCK_BYTES));
-        self.file.read_at(contents, 0)?;
-        if crc32fast::hash(&contents[..length]) != self.checksum.clone().finalize() {
+        let mut contents = vec![0; self.offset as usize];
+        self.file.read_at(&mut contents, 0)?;
+        if crc32fast::hash(&contents) != self.checksum.clone().finalize() {
             return Err(create_external_change_error(self.file.get_path(), "overwritten"));
         }
         self.modified_at = modified_at;
