@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::{decode_varint, encode_varint};
 use crate::header::get_first_index;
 use crate::legacy::{self, RemittanceLayout};
 use crate::{
@@ -33,11 +34,13 @@ pub(crate) struct ChainSummary {
     pub peaks: Arc<AncestorPeaks>,
 }
 
-/// The roots of a header whose cost grows with its rows.
+/// The fields of a header that take its parent's totals to derive.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Roots {
     pub rows: Digest,
     pub totals: Digest,
+    #[borsh(serialize_with = "encode_varint", deserialize_with = "decode_varint")]
+    pub pair_count: u32,
 }
 
 /// The last header of a chain, certified or not, with the totals after it.
@@ -153,7 +156,7 @@ impl<'a> ChainTip<'a> {
         self.derive_child_with_roots(body, sequence_count, payments, None)
     }
 
-    /// Like `derive_child`, but takes any `trusted_roots` instead of hashing the rows and the totals.
+    /// Like `derive_child`, but takes any `trusted_roots` instead of reading and hashing the totals.
     pub(crate) fn derive_child_with_roots(
         &self,
         mut body: HeaderBody,
@@ -161,7 +164,10 @@ impl<'a> ChainTip<'a> {
         payments: &PaymentList,
         trusted_roots: Option<Roots>,
     ) -> Option<(Header, ChainSummary)> {
-        let changes = self.totals().list_changes(payments)?;
+        let changes = match trusted_roots {
+            Some(_) => Vec::new(),
+            None => self.totals().list_changes(payments)?,
+        };
         let new_totals = || changes.iter().map(|&(_, total)| total);
         match &mut body {
             HeaderBody::Rows { row_count, rows_root, .. } => {
@@ -180,14 +186,18 @@ impl<'a> ChainTip<'a> {
         }
         let rows = payments.iter().zip(new_totals());
         let new_pair_count = rows.filter(|(row, total)| row.amount == *total).count() as u32;
-        let summary = self.derive_summary(changes);
+        let summary = self.derive_summary(match trusted_roots {
+            Some(_) => self.totals().with_checked_payments(payments),
+            None => self.totals().with_changes(changes),
+        });
         let commitments = (!self.has_legacy_child).then(|| {
             let old_pair_count = (self.header.and_then(|parent| parent.commitments))
                 .map_or_else(|| self.totals().iter().len() as u32, |parent| parent.pair_count);
             Commitments {
                 ancestor_count: summary.peaks.leaf_count,
                 ancestors_root: summary.peaks.compute_root(),
-                pair_count: old_pair_count + new_pair_count,
+                pair_count: trusted_roots
+                    .map_or(old_pair_count + new_pair_count, |roots| roots.pair_count),
             }
         });
         let amount: u128 = payments.iter().map(|row| u128::from(row.amount)).sum();
@@ -216,8 +226,7 @@ impl<'a> ChainTip<'a> {
         }
     }
 
-    fn derive_summary(&self, changes: Vec<(AccountId, u64)>) -> ChainSummary {
-        let totals = self.totals().with_changes(changes);
+    fn derive_summary(&self, totals: Totals) -> ChainSummary {
         if self.has_legacy_child {
             return ChainSummary { totals: totals.into(), peaks: self.summary.peaks.clone() };
         }
@@ -350,7 +359,7 @@ impl<'a> ChainTip<'a> {
             // Scripted Byzantine members also build on batches that are invalid.
             let summary = tip.find_summary(batch).ok().or_else(|| {
                 let parent = Self { has_legacy_child: batch.header().is_legacy(), ..tip.clone() };
-                Some(parent.derive_summary(tip.totals().list_changes(batch.payments())?))
+                Some(parent.derive_summary(tip.totals().with_payments(batch.payments())?))
             });
             tip.with_last_batch(batch, summary.expect("check_extension added these totals"))
         })

@@ -1,11 +1,13 @@
 //! A payer's cumulative totals.
 
+mod lazy;
 mod trie;
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use self::lazy::LazyTrie;
 use self::trie::{Pair, TotalsTrie};
 use crate::encoding::{create_decode_error, read_varint, write_varint};
 use crate::{AccountId, Digest, Domain, MAX_MEMBER_COUNT, Membership, PaymentList};
@@ -18,7 +20,7 @@ const SPARSE_MARKER: [u8; 4] = [0xFF; 4];
 /// The default value is that of the empty chain of an account that is not in the genesis file.
 #[derive(Clone, Debug, Default)]
 pub struct Totals {
-    trie: TotalsTrie,
+    trie: LazyTrie,
     /// Until a chain has a header of format 3, its digest and its encoding cover this many totals,
     /// zero or not. Only such a chain may continue in an older format.
     dense_count: Option<u32>,
@@ -32,7 +34,7 @@ impl Totals {
 
     /// Returns the total paid to `payee`, which is 0 for an unknown payee.
     pub fn get(&self, payee: AccountId) -> u64 {
-        self.trie.get_total(payee)
+        self.trie.evaluate().get_total(payee)
     }
 
     /// Iterates over the payees with a nonzero total, in increasing order.
@@ -45,7 +47,7 @@ impl Totals {
 
     /// Like [`Totals::iter`], but faster and in no particular order.
     pub(crate) fn visit_pairs(&self, mut visit: impl FnMut(Pair)) {
-        self.trie.visit_pairs(&mut visit);
+        self.trie.evaluate().visit_pairs(&mut visit);
     }
 
     /// Returns the number of totals that formats 1 and 2 hash, or `None` in format 3.
@@ -76,7 +78,16 @@ impl Totals {
 
     pub(crate) fn with_changes(&self, mut changes: Vec<Pair>) -> Self {
         changes.retain(|&(_, total)| total > 0);
-        Self { trie: self.trie.with_pairs(changes), dense_count: self.dense_count }
+        Self {
+            trie: LazyTrie::Evaluated(self.trie.evaluate().with_pairs(changes)),
+            dense_count: self.dense_count,
+        }
+    }
+
+    /// Returns the totals after `payments`, which have passed validation, without reading any total.
+    pub(crate) fn with_checked_payments(&self, payments: &PaymentList) -> Self {
+        let amounts = payments.iter().map(|row| (row.payee, row.amount)).collect();
+        Self { trie: self.trie.with_increments(amounts), dense_count: self.dense_count }
     }
 
     /// Returns whether no total is smaller than in `earlier`.
@@ -95,7 +106,7 @@ impl Totals {
 
     /// Returns the hash that a header commits to.
     pub fn compute_digest(&self) -> Digest {
-        let Some(count) = self.dense_count else { return self.trie.root() };
+        let Some(count) = self.dense_count else { return self.trie.evaluate().root() };
         let totals = Vec::from_iter((0..count).map(|id| self.get(AccountId(id)).to_le_bytes()));
         Digest::compute(Domain::Totals, totals.as_flattened())
     }
@@ -103,7 +114,8 @@ impl Totals {
 
 impl PartialEq for Totals {
     fn eq(&self, other: &Self) -> bool {
-        (self.trie.root(), self.dense_count) == (other.trie.root(), other.dense_count)
+        (self.trie.evaluate().root(), self.dense_count)
+            == (other.trie.evaluate().root(), other.dense_count)
     }
 }
 
@@ -142,7 +154,7 @@ impl BorshDeserialize for Totals {
         let (pairs, count) = parse_pairs(&bytes, is_sparse)
             .ok_or_else(|| create_decode_error("malformed or too many totals"))?;
         let dense_count = (!is_sparse).then_some(count as u32);
-        Ok(Self { trie: TotalsTrie::default().with_pairs(pairs), dense_count })
+        Ok(Self { trie: LazyTrie::Evaluated(TotalsTrie::default().with_pairs(pairs)), dense_count })
     }
 }
 

@@ -15,8 +15,8 @@ pub(crate) struct AppliedBatch {
 }
 
 pub(crate) struct RecentBatches {
-    /// By payer, in index order. A merged cut leaves a gap.
-    chains: Vec<VecDeque<AppliedBatch>>,
+    /// By payer, in index order. A merged cut leaves a gap. With the indexes here, a search reads no batch.
+    chains: Vec<VecDeque<(u64, AppliedBatch)>>,
     /// The payer of each batch, oldest first.
     order: VecDeque<AccountId>,
     byte_count: usize,
@@ -32,11 +32,11 @@ impl RecentBatches {
     pub fn push(&mut self, applied: AppliedBatch) {
         let payer = applied.batch.header().payer;
         self.byte_count += applied.batch.estimate_size() + HEAD_BYTES;
-        self.chains[payer.index()].push_back(applied);
+        self.chains[payer.index()].push_back((applied.batch.header().index, applied));
         self.order.push_back(payer);
         while self.byte_count > self.byte_limit
             && let Some(payer) = self.order.pop_front()
-            && let Some(oldest) = self.chains[payer.index()].pop_front()
+            && let Some((_, oldest)) = self.chains[payer.index()].pop_front()
         {
             self.byte_count -= oldest.batch.estimate_size() + HEAD_BYTES;
         }
@@ -49,7 +49,8 @@ impl RecentBatches {
         index: u64,
     ) -> impl ExactSizeIterator<Item = &AppliedBatch> {
         let chain = &self.chains[payer.index()];
-        chain.range(chain.partition_point(|applied| applied.batch.header().index < index)..)
+        let start = chain.partition_point(|&(batch_index, _)| batch_index < index);
+        chain.range(start..).map(|(_, applied)| applied)
     }
 
     pub fn get(&self, payer: AccountId, index: u64) -> Option<&AppliedBatch> {

@@ -24,6 +24,10 @@ impl FeedStalls {
             return;
         }
         self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
+        // The usual case needs no payer's totals, which a follower derives only on demand.
+        if state.is_inflow_covered() {
+            return self.stalls.clear();
+        }
         let payers = (0..)
             .map(AccountId)
             .take(state.account_count())

@@ -8,7 +8,7 @@ use super::CompactBatch;
 use crate::chain_tip::Roots;
 use crate::{AccountId, Batch, ChainTip, HeaderBody};
 
-/// With fewer rows, deriving the roots costs a follower too little to be worth their 66 bytes.
+/// With fewer rows, deriving the roots costs a follower too little to be worth their 67 bytes.
 const MIN_ROW_COUNT: u32 = 4;
 /// Precedes the roots. No [`CompactBatch`] starts with these bytes.
 const ROOTS_MARKER: [u8; 2] = 0xFFFE_u16.to_le_bytes();
@@ -25,9 +25,14 @@ pub struct StoredBatch {
 impl StoredBatch {
     /// Compacts a `batch` that passed [`ChainTip::check_extension`].
     pub fn new(batch: &Batch) -> Self {
-        let roots = match batch.header().body {
-            HeaderBody::Rows { row_count: MIN_ROW_COUNT.., rows_root, .. } => {
-                Some(Roots { rows: rows_root, totals: batch.header().totals_digest })
+        let header = batch.header();
+        let roots = match (&header.body, header.commitments) {
+            (
+                &HeaderBody::Rows { row_count: MIN_ROW_COUNT.., rows_root, .. },
+                Some(commitments),
+            ) => {
+                let pair_count = commitments.pair_count;
+                Some(Roots { rows: rows_root, totals: header.totals_digest, pair_count })
             }
             _ => None,
         };

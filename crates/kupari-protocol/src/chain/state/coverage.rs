@@ -100,6 +100,12 @@ impl MemberState {
         counterparties.map(|other| i128::from(self.get_uncovered_amount(direction, other))).sum()
     }
 
+    /// Returns whether the history has every saved payment to the member.
+    pub(crate) fn is_inflow_covered(&self) -> bool {
+        let totals = self.chain.incoming.iter().map(|coverage| u128::from(coverage.total));
+        totals.sum::<u128>() == self.chain.cut.get_inflow(self.member)
+    }
+
     /// Returns the sum of the saved payments with `counterparty` that are not in the history.
     pub(crate) fn get_uncovered_amount(
         &self,

@@ -1,6 +1,6 @@
 //! Adds the details of saved payments to the history.
 
-use kupari_types::{AccountId, Receipt};
+use kupari_types::{AccountId, Receipt, Totals};
 
 use crate::api::MissingRange;
 use crate::history::HistoryBody;
@@ -10,9 +10,9 @@ use crate::state::{Coverage, HistorySink, MemberState, Stage};
 impl MemberState {
     pub(crate) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
         let payer = receipt.payer();
-        let certified_total = self.chain.cut.get_totals(payer).get(self.member);
+        let certified_totals = self.chain.cut.get_totals(payer);
         let coverage = &mut self.chain.incoming[payer.index()];
-        extend_coverage(coverage, receipt, certified_total);
+        extend_coverage(coverage, receipt, certified_totals);
         if receipt.remittances.is_none() {
             coverage.widen_hole(receipt.get_sequences().start);
         }
@@ -24,8 +24,8 @@ impl MemberState {
     }
 
     pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
-        let certified_total = self.chain.cut.get_totals(self.member).get(receipt.payee);
-        extend_coverage(&mut self.chain.outgoing[receipt.payee.index()], receipt, certified_total);
+        let certified_totals = self.chain.cut.get_totals(self.member);
+        extend_coverage(&mut self.chain.outgoing[receipt.payee.index()], receipt, certified_totals);
         for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
             if let Some((payment, Stage::Queued(queue_index))) =
                 self.payments.outbox.find(&remittance.id)
@@ -115,11 +115,13 @@ impl MissingRange {
     }
 }
 
-/// A receipt of format 3 shows whether an earlier payment is missing. Otherwise only the cut's
-/// `certified_total` does.
-fn extend_coverage(coverage: &mut Coverage, receipt: &Receipt, certified_total: u64) {
+/// A receipt of format 3 shows whether an earlier payment is missing. Otherwise only the payer's
+/// `certified_totals` do.
+fn extend_coverage(coverage: &mut Coverage, receipt: &Receipt, certified_totals: &Totals) {
     let amount = get_amount(receipt);
-    let complete_total = receipt.get_total_before().map_or(certified_total, |total| total + amount);
+    let complete_total = receipt
+        .get_total_before()
+        .map_or_else(|| certified_totals.get(receipt.payee), |total| total + amount);
     coverage.extend(receipt.get_sequences().end, amount, complete_total);
 }
 
