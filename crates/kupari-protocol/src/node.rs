@@ -1,5 +1,6 @@
 //! One node of a member: replication, the committed state and, while it leads, the member's roles.
 
+mod apply_schedule;
 mod committed;
 mod failover;
 mod forwarder;
@@ -21,6 +22,7 @@ use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use apply_schedule::ApplySchedule;
 use forwarder::Forwarder;
 use height_poller::HeightPoller;
 use ledger::LedgerHealth;
@@ -28,7 +30,7 @@ use transfer::Transfer;
 use upgrade::Versions;
 
 use crate::Tuning;
-use crate::api::{PaymentRequest, Request, RequestError};
+use crate::api::{PaymentRequest, Request, RequestError, Response};
 use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
@@ -108,6 +110,7 @@ pub struct Node<H> {
     applied_index: u64,
     history_end: HistoryPosition,
     history: H,
+    apply_schedule: ApplySchedule,
     /// The log size at which the next snapshot is taken, or the maximum while one is being encoded.
     snapshot_threshold: usize,
     feed_stalls: FeedStalls,
@@ -176,6 +179,7 @@ impl<H: HistoryStore> Node<H> {
             forwarder: Forwarder::new(rng.random()),
             watcher: Watcher::new(membership.clone(), options.member, options.replica),
             leaderless_state: None,
+            apply_schedule: ApplySchedule::new(&options.tuning, &membership),
             snapshot_threshold: 0,
             feed_stalls: FeedStalls::default(),
             leader: None,
@@ -353,9 +357,10 @@ impl<H: HistoryStore> Node<H> {
         if self.can_apply() && self.release_messages()? {
             return Ok(());
         }
-        // A follower learns of a commit with the next entry. The leader waits for that entry's
-        // write and nobody waits for the commit, so it is applied in the next step, during the write.
-        if self.leader.is_some() || self.write_count == write_count {
+        // The leader waits for a follower's write, but not for its state. So the write starts first.
+        if self.leader.is_some()
+            || self.write_count == write_count && self.get_apply_time_ms() <= now.monotonic_ms
+        {
             self.apply_committed()?;
             self.update_leadership()?;
         }
@@ -403,7 +408,8 @@ impl<H: HistoryStore> Node<H> {
             self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
             self.transfer.get_deadline_ms(),
         ];
-        if self.can_apply() { 0 } else { deadlines.into_iter().min().unwrap_or(u64::MAX) }
+        let apply_deadline_ms = if self.can_apply() { self.get_apply_time_ms() } else { u64::MAX };
+        deadlines.into_iter().fold(apply_deadline_ms, u64::min)
     }
 
     /// Returns a bundle that the node has recently announced or relayed.
@@ -508,6 +514,10 @@ impl<H: HistoryStore> Node<H> {
                 }
             }
             SiblingMessage::Response { token, result } => {
+                // The caller reads this node's history up to the end of the leader's.
+                if let Ok(Response::Listing(_)) = result {
+                    self.apply_schedule.note_demand(self.now.monotonic_ms);
+                }
                 self.effects.extend(self.forwarder.handle_response(token, result));
             }
             SiblingMessage::FetchHistory { nonce, start, position } => {

@@ -79,6 +79,10 @@ impl Log {
         self.base.index
     }
 
+    pub fn count_unapplied_bytes(&self) -> u64 {
+        self.measure_bytes(self.applied_index, self.committed_index)
+    }
+
     pub fn get_committed_index(&self) -> u64 {
         self.committed_index
     }

@@ -306,6 +306,11 @@ impl Replica {
         self.log.set_applied_index(index, self.get_retained_index());
     }
 
+    /// Returns the payload bytes of the committed entries after the applied index.
+    pub fn count_unapplied_bytes(&self) -> u64 {
+        self.log.count_unapplied_bytes()
+    }
+
     /// Returns the payload bytes written to disk since the last snapshot.
     pub fn get_log_bytes(&self) -> usize {
         self.log.get_written_bytes()

@@ -12,6 +12,17 @@ use crate::node_io::TaskInput;
 use crate::state::{HistorySink, MemberState};
 
 impl<H: HistoryStore> Node<H> {
+    /// Returns the monotonic time from which committed entries are applied.
+    pub(super) fn get_apply_time_ms(&self) -> u64 {
+        let is_following = self.leader.is_none()
+            && self.replica.get_leader().is_some()
+            && !self.replica.needs_snapshot();
+        match is_following {
+            true => self.apply_schedule.get_due_ms(self.replica.count_unapplied_bytes()),
+            false => 0,
+        }
+    }
+
     pub(super) fn apply_committed(&mut self) -> Result {
         if self.reset_write_count.is_some() {
             return Ok(());
@@ -27,6 +38,9 @@ impl<H: HistoryStore> Node<H> {
         }
         if self.history.get_end() != self.history_end {
             return Ok(());
+        }
+        if self.applied_index < self.replica.get_committed_index() {
+            self.apply_schedule.note_applied(self.now.monotonic_ms);
         }
         let mut entries = Vec::new();
         while self.applied_index < self.replica.get_committed_index() {

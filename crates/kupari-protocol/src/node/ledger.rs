@@ -77,6 +77,8 @@ impl<H: HistoryStore> Node<H> {
         }
         self.ledger_health.fetch_stall = None;
         self.height_poller.retry_query();
+        // The watcher compares the block with the committed state.
+        self.apply_schedule.note_block();
         if self.ledger_update.as_ref().is_none_or(|previous| previous.view.height < view.height) {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
