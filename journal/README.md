@@ -81,8 +81,11 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [What a bundle costs a node](measurements/cost-per-bundle.md)
 - [The size of the history](measurements/history-size.md)
 - [Losing the ledger's disk at peak load](measurements/ledger-disk-loss-at-peak.md)
+- [Figures on 150 machines, of releases before version 8](measurements/many-machines-figures.md)
 - [Many machines](measurements/many-machines.md)
 - [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
+- [One hour at peak load](measurements/one-hour.md)
+- [Figures on one machine, from version 0.1.0 to header format 3](measurements/one-machine-figures.md)
 - [Speed on one machine](measurements/one-machine-speed.md)
 - [Finality of the pipelined data plane on many machines](measurements/pipelined-finality.md)
 - [The soak test](measurements/soak.md)

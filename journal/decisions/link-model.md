@@ -21,7 +21,7 @@ It is 90 ms, so those two rows are no independent evidence. The real emulator qu
 ## Against real machines
 
 Both columns ran the logic of release 0.1.0 with experimental switches that are told each member's site: 300 members, 6,000 payments/s, one run each.
-Figures are the range of the p99 over 10 s windows. [Many machines](../../docs/many-machines.md#on-uneven-networks) defines the networks.
+Figures are the range of the p99 over 10 s windows. [Many machines](../measurements/many-machines-figures.md#on-uneven-networks) defines the networks.
 
 | Network | Switches | Real | Model |
 |---|---|---|---|

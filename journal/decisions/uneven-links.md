@@ -43,7 +43,7 @@ Either of the first two stops the feedback. The last two lower the median, but a
 
 ## The remaining limits
 
-[Many machines](../../docs/many-machines.md#on-uneven-networks) has the figures.
+[Many machines](../measurements/many-machines-figures.md#on-uneven-networks) has the figures.
 
 - **Far and thin** is now as fast as Far, so distance is the limit. Shards are 80 of 84 MB/s, and cut replies under 0.1 MB/s.
 - **One payer with the network's whole burst** misses 2 s. Its two-core machine has no idle time: about 40% goes to the network tunnel, 30% to its

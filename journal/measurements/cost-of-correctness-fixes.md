@@ -36,7 +36,7 @@ The ranges overlap, so these runs show no cost. c02c006 also ran each of these o
 The full hour ran on 524dd70 beside builds that left it 8 to 21 cores. It saved all 23,130,000 payments, with a p99 of minutes at times. The machine
 was shut down before its settlement was read, so that run shows nothing about settlement.
 
-[The full hour](../../docs/one-hour.md) then ran on 59340fe, with the builds and tests confined to eight cores, and one node settled it exactly. Against
+[The full hour](one-hour.md) then ran on 59340fe, with the builds and tests confined to eight cores, and one node settled it exactly. Against
 [version 0.1.0](measurements-0.1.0.md#one-hour), the p99 rose from 574 to 918 ms, a median node's memory by 6 MB and the disk by 2.4 GB, and a returning member pays about 2 s later.
 Neither machine was idle, and bundles travelled differently, so the difference in finality is not attributable to the fixes.
 

@@ -5,7 +5,7 @@ that release. Pairs still failed over through the ledger, and relays were not ch
 
 ## One machine
 
-[Performance](../../docs/performance.md) has the machine and the commands. Unless stated, a run of that version is of commit `203c26d`.
+[Performance](one-machine-figures.md) has the machine and the commands. Unless stated, a run of that version is of commit `203c26d`.
 The run with 1,000 members is of `9e77f70`. The three runs at 100,000/s with a p99 of 1,464, 2,000 and 3,908 ms are of `34314b0`.
 
 Each of these six runs saved and settled all 360,000 payments. The last three are of the code that was released, and their steal is the mean over
@@ -30,7 +30,7 @@ Each figure is one run of 20 s with `--no-settle` and steal under one core, unle
 | `--workload dominant-payer` | 2 s | as the first row | 705 ms (steal 1.4) | Goal missed |
 | `--workload bursts` | 2 s | as the first row | 791 ms | Goal missed |
 | `--workload chains`, `UP_ARGUMENTS='--deposit 50000'` | 2 s | as the first row | 639 ms | Goal missed |
-| [Highest rate](../../docs/performance.md#highest-rate) with p99 under 2 s | 20,000/s | 100,000/s | Under 2 s in both runs at 60,000/s, two of three at 80,000/s, and three of eleven at 100,000/s | Goal missed |
+| [Highest rate](one-machine-figures.md#highest-rate) with p99 under 2 s | 20,000/s | 100,000/s | Under 2 s in both runs at 60,000/s, two of three at 80,000/s, and three of eleven at 100,000/s | Goal missed |
 | 20 members killed, the aggregators first | worst window 2 s | 1 s | worst window 690 ms | Goal met |
 | 99 members paused | payments continue | 2 s | 495 ms | Goal met |
 | 99 members [Byzantine](../../docs/byzantine.md), `--attacks silence`; commit `4254ea7` | promises hold | 2 s | 419 ms, over only two or three turns | Goal met |
@@ -49,7 +49,7 @@ The counts of runs at the highest rates include the series of finality against l
 
 ## One hour
 
-On commit `da0e3e9`, with bundles as shards, [the run](../../docs/one-hour.md) saved and settled all 23,130,000 payments on 22 cores, with a p50 of 351 ms, a p99 of 574 ms
+On commit `da0e3e9`, with bundles as shards, [the run](one-hour.md) saved and settled all 23,130,000 payments on 22 cores, with a p50 of 351 ms, a p99 of 574 ms
 and a maximum of 1,117 ms. Returning members paid after 2.0 to 2.3 s, and had their feeds after 48 s, or 228 s for the busiest payee.
 Leaders with large histories used 55 to 57 MB, so the busiest nodes missed the goal of 50 MB. With what
 the three returning members fetched, the hour took about 39.5 GB, so 40 GB holds it with little to spare. The proofs in receipts

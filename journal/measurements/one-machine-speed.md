@@ -1,7 +1,7 @@
 # Speed on one machine
 
 The goal is a p99 of 500 ms on 16 cores at 6,000 payments/s, and 100,000 payments/s under 2 s. Current figures, the machine and the
-profile are in [docs/performance.md](../../docs/performance.md). All runs have 300 members as 750 processes and uneven traffic, unless
+profile are in [docs/performance.md](one-machine-figures.md). All runs have 300 members as 750 processes and uneven traffic, unless
 stated. Each series ran on a fresh VM of one type. Their hosts are shared, so compare figures only within a table.
 
 ## Baseline against new

@@ -37,7 +37,7 @@ use crate::simulation::{START_UNIX_MS, create_membership};
 use crate::{Config, SimulationRng};
 
 const CLIENT_INTERVAL_MS: u64 = 5;
-/// A sync with a sibling, on the machines of `docs/many-machines.md`.
+/// A sync with a sibling, on the machines of `journal/measurements/many-machines-figures.md`.
 const SYNC_MS: std::ops::RangeInclusive<u64> = 8..=18;
 /// The headers of a message to a follower.
 const APPEND_OVERHEAD_BYTES: usize = 350;

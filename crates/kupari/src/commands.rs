@@ -27,6 +27,7 @@ mod pay;
 mod payments;
 mod receipt;
 mod reconcile;
+mod reference;
 mod release;
 mod restore;
 mod settle;
@@ -122,6 +123,8 @@ pub enum Command {
     Reconcile(reconcile::Args),
     /// Endorse again at once after a rollback, because too few other members do.
     EndAbstention(end_abstention::Args),
+    /// Print the help of every command, as Markdown.
+    Reference,
 }
 
 impl Command {
@@ -163,6 +166,10 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Restore(args) => restore::run(args),
             Self::EndAbstention(args) => end_abstention::run(args),
+            Self::Reference => {
+                print!("{}", reference::format_reference());
+                Ok(())
+            }
             Self::Reconcile(args) => reconcile::run(args),
         }
     }

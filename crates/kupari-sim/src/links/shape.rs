@@ -8,7 +8,7 @@ use crate::config::choose;
 /// The bandwidth of a machine that has no other limit.
 const DEFAULT_KBIT_S: u64 = 300_000;
 
-/// The networks of `docs/many-machines.md`. Most have three equal sites, and two members per machine.
+/// The networks of `journal/measurements/many-machines-figures.md`. Most have three equal sites, and two members per machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum NetworkPreset {
     /// Round trips of 80 ms between the sites.

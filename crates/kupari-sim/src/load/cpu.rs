@@ -1,6 +1,6 @@
 //! The CPU time of the members' steps, and the cores for which they queue.
 //!
-//! The costs are those of `docs/performance.md`: with its siblings, a member spends about 6 ms on a
+//! The costs are those of `journal/measurements/one-machine-figures.md`: with its siblings, a member spends about 6 ms on a
 //! bundle and 40 µs on each batch in it.
 
 use std::cmp::Reverse;

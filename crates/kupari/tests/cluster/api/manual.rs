@@ -1,7 +1,9 @@
-//! The examples in `docs/api.md`.
+//! The examples in `docs/api.md` and `docs/tutorial.md`.
 
 use super::FIRST_NODE;
-use crate::harness::{Cluster, expect_success};
+use crate::harness::{
+    Cluster, EXECUTABLE, TIMEOUT, acquire_cluster_slot, expect_success, run_kupari,
+};
 
 const MANUAL: &str = include_str!("../../../../../docs/api.md");
 
@@ -20,4 +22,22 @@ async fn examples_in_the_manual_pay() {
         let output = expect_success(command.output().await.unwrap());
         assert!(output.contains(expected), "{output}");
     }
+}
+
+#[tokio::test]
+async fn tutorial_works_as_written() {
+    const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
+    let _slot = acquire_cluster_slot().await;
+    let blocks = TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let script = format!("kupari() {{ '{EXECUTABLE}' \"$@\"; }}\n{}", String::from_iter(blocks));
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-ec", &script]).current_dir(&directory).kill_on_drop(true);
+    let result = tokio::time::timeout(3 * TIMEOUT, command.output()).await;
+    let network = directory.path().join("net");
+    run_kupari(["devnet", "down", "--directory", network.to_str().unwrap()]).await;
+    let output = expect_success(result.unwrap().unwrap());
+    assert!(output.contains("sequence 1 (submitted before)"), "{output}");
+    assert!(output.contains("\nsettled: "), "{output}");
+    assert!(output.contains("2 saved (total 579.00)"), "{output}");
 }
