@@ -69,6 +69,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Trusting files, and freezing a release](decisions/trusting-files.md)
 - [The collapse on uneven links](decisions/uneven-links.md)
 - [Ids in several Unicode forms](decisions/unicode-ids.md)
+- [Voting before the history is copied](decisions/voting-before-the-history.md)
 - [A pair's witnesses across a change of the committee](decisions/witness-handover.md)
 - [The other members are a pair's third vote](decisions/witness-register.md)
 

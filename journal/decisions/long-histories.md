@@ -72,5 +72,4 @@ Single calls could not be measured against their target of 50,000/s, because the
 
 Both nodes decoded and encoded every entry. Sending the stored bytes took a refill from about 5 to 2.7 µs per payment: 28 s at 5 million, and 5.3 s at 2 million. The sizes and the machine's load differed.
 
-A node still votes only once it has the whole history. To vote earlier it must append behind a hole, must not lead, and must count as no copy when the others decide whether a disk may be lost.
-That changes the replication's guarantees, and was not built.
+A trio's node now [votes before it has the history](voting-before-the-history.md).

@@ -8,6 +8,7 @@ mod height_poller;
 mod history_repair;
 mod ledger;
 mod membership;
+mod partial_history;
 mod read_hint;
 mod transfer;
 mod upgrade;
@@ -80,6 +81,8 @@ pub struct NodeStatus {
     pub last_index: u64,
     /// The size of the history.
     pub history_bytes: u64,
+    /// The part of `history_bytes` that this node has yet to copy from a sibling.
+    pub missing_history_bytes: u64,
     /// The height of the latest ledger block that this node knows.
     pub ledger_height: u64,
     /// The time since that block arrived.
@@ -126,6 +129,7 @@ pub struct Node<H> {
     /// While there is no leader, the last index of the log and the state after it, for the watcher.
     leaderless_state: Option<(u64, MemberState)>,
     transfer: Transfer,
+    partial_history: Option<partial_history::PartialHistory>,
     repair_request: Option<history_repair::RepairRequest>,
     write_count: u64,
     /// After a reset, the history stays as it is until this many writes are durable, because the
@@ -153,7 +157,9 @@ impl<H: HistoryStore> Node<H> {
         let mut rng = StdRng::from_seed(options.seed);
         let (history_end, mut committed) =
             MemberState::from_snapshot(&membership, options.member, stored.snapshot.as_ref())?;
-        if !history.contains(history_end)? {
+        let stored_end =
+            stored.snapshot.as_ref().map_or(Ok(history_end), MemberState::read_history_end)?;
+        if !history.contains(stored_end)? {
             let message = "the history ends before the position in the snapshot";
             return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, message));
         }
@@ -184,6 +190,7 @@ impl<H: HistoryStore> Node<H> {
             feed_stalls: FeedStalls::default(),
             leader: None,
             transfer: Transfer::default(),
+            partial_history: None,
             repair_request: None,
             write_count: 0,
             reset_write_count: None,
@@ -203,7 +210,8 @@ impl<H: HistoryStore> Node<H> {
             history,
         };
         node.choose_snapshot_threshold(0);
-        node.history.truncate(history_end)?;
+        node.history.truncate(stored_end)?;
+        node.detect_partial_history();
         node.apply_committed()?;
         node.witness.set_keys(&node.membership);
         node.follow_membership();
@@ -335,6 +343,7 @@ impl<H: HistoryStore> Node<H> {
             Input::TaskCompleted(result) => self.handle_task_output(result.0),
             Input::WritesCompleted { count } => {
                 self.replica.handle_writes_completed(count);
+                self.finish_partial_history(count);
                 if self.reset_write_count.take_if(|needed| *needed <= count).is_some() {
                     self.history.truncate(self.history_end)?;
                 }
@@ -347,6 +356,7 @@ impl<H: HistoryStore> Node<H> {
     pub fn advance(&mut self, now: Time) -> Result {
         self.set_time(now);
         self.advance_transfer(now.monotonic_ms)?;
+        self.advance_partial_history()?;
         self.replica.advance(now);
         self.update_leadership()?;
         let write_count = self.write_count;
@@ -426,7 +436,7 @@ impl<H: HistoryStore> Node<H> {
 
     /// Returns the node's own view of itself.
     pub fn get_status(&self) -> NodeStatus {
-        let ledger = self.get_latest_ledger_view();
+        let (ledger, history_bytes) = (self.get_latest_ledger_view(), self.get_history_bytes());
         NodeStatus {
             is_leading: self.leader.is_some(),
             leader: self.replica.get_leader(),
@@ -436,7 +446,8 @@ impl<H: HistoryStore> Node<H> {
             replication: self.get_replication_status(),
             applied_index: self.applied_index,
             last_index: self.replica.get_last_index(),
-            history_bytes: self.history_end.offset,
+            history_bytes,
+            missing_history_bytes: history_bytes.saturating_sub(self.history.get_end().offset),
             ledger_height: ledger.height,
             governance: ledger.governance.clone(),
             ledger_age_ms: self.get_block_age_ms(),
@@ -520,8 +531,8 @@ impl<H: HistoryStore> Node<H> {
                 }
                 self.effects.extend(self.forwarder.handle_response(token, result));
             }
-            SiblingMessage::FetchHistory { nonce, start, position } => {
-                self.answer_history_fetch(from, nonce, start, position)?
+            SiblingMessage::FetchHistory { nonce, start, position, snapshot } => {
+                self.answer_history_fetch(from, nonce, start, position, snapshot)?
             }
             SiblingMessage::HistoryPage { nonce, position, bytes, is_last, history_bytes } => {
                 self.transfer.leader_history_bytes = history_bytes;
@@ -543,7 +554,7 @@ impl<H: HistoryStore> Node<H> {
             return leader.handle_request(&mut committed, origin, request);
         }
         let effect = match (origin, self.replica.get_leader()) {
-            (Origin::Local(id), Some(leader)) if self.leader.is_none() => {
+            (Origin::Local(id), Some(leader)) if leader != self.options.replica => {
                 self.forwarder.forward(self.now.monotonic_ms, leader, id, request)
             }
             _ => {
@@ -567,7 +578,7 @@ impl<H: HistoryStore> Node<H> {
         self.forwarder.set_leader(self.replica.get_leader(), &mut self.effects);
         // The links stay open while the node changes between leading and standing by.
         self.set_standby(self.is_standby || self.replica.is_standby());
-        let term = self.replica.get_leading_term();
+        let term = self.replica.get_leading_term().filter(|_| !self.replica.is_caretaker());
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term()) != term) {
             tracing::info!("stopped leading");
             self.effects.extend(leader.resign());

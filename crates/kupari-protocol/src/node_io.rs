@@ -112,7 +112,12 @@ pub enum SiblingMessage {
     /// The leader's answer to it.
     Response { token: ForwardToken, result: Result<Response, RequestError> },
     /// Asks the leader for the chunk at `position` of the page of history after `start`.
-    FetchHistory { nonce: u64, start: HistoryPosition, position: PagePosition },
+    FetchHistory {
+        nonce: u64,
+        start: HistoryPosition,
+        position: PagePosition,
+        snapshot: SnapshotPolicy,
+    },
     /// That chunk or, if the leader no longer has that encoding of the page, the first of another.
     /// `history_bytes` is the size of the leader's whole history.
     HistoryPage {
@@ -134,6 +139,17 @@ pub enum SiblingMessage {
     IntactEntry(Arc<HistoryEntry>),
     /// The format version of the sender's next messages, and the latest one that it supports.
     Versions { active_version: FormatVersion, newest_version: FormatVersion },
+}
+
+/// Which page of history the leader adds its snapshot to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotPolicy {
+    /// None, because the follower has a current one.
+    Never,
+    /// The last one, so that the follower keeps a state whose history it has.
+    LastPage,
+    /// This one. The follower copies the rest of the history afterwards.
+    FirstPage,
 }
 
 /// An offset in one encoding of a page of history.

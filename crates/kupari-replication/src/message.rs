@@ -37,6 +37,8 @@ pub(crate) struct NodeState {
     pub is_voter: bool,
     /// Its log is restored or partly refilled, and it has not been a voter since.
     pub is_restored: bool,
+    /// It is still copying the history that precedes its snapshot.
+    pub is_history_partial: bool,
     pub exclusion: Option<Exclusion>,
 }
 

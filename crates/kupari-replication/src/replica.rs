@@ -13,6 +13,7 @@ mod leader;
 mod ledger_relay;
 mod memory_revert;
 mod overload;
+mod partial_history;
 mod probe;
 mod progress;
 mod register;
@@ -107,6 +108,7 @@ struct Sibling {
     is_link_closed: bool,
     is_stopped: bool,
     is_learner: bool,
+    is_history_partial: bool,
     /// From its latest message, however old that is.
     is_requeueing: bool,
     /// It is a learner whose log is empty, restored or partly refilled.
@@ -135,6 +137,7 @@ pub struct Replica {
     log: Log,
     role: Role,
     is_voter: bool,
+    is_history_partial: bool,
     /// A witness has shown that the member committed an entry which this log lacks.
     is_log_incomplete: bool,
     log_origin: LogOrigin,
@@ -185,6 +188,7 @@ impl Replica {
             log,
             role: Role::Leaderless { since_ms: 0 },
             is_voter: false,
+            is_history_partial: false,
             is_log_incomplete: false,
             log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
             intact_index: 0,

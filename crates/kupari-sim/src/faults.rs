@@ -137,7 +137,7 @@ impl Simulation {
         }
     }
 
-    fn inject_fault(&mut self, kind: FaultKind, host: HostId) {
+    pub fn inject_fault(&mut self, kind: FaultKind, host: HostId) {
         let member = self.hosts[host].member;
         let siblings = self.groups[self.hosts[host].group].hosts.clone();
         // Faults that affect everybody are made rare, or the network would never run.
@@ -284,7 +284,8 @@ impl Simulation {
         let host = &self.hosts[host_id];
         let mut siblings = self.groups[host.group].hosts.iter().filter(|&&other| other != host_id);
         siblings.clone().count() > 0
-            && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
+            && siblings
+                .all(|&it| !self.hosts[it].has_lost_writes && !self.hosts[it].is_history_partial)
             && self.is_register_shared(host_id)
     }
 

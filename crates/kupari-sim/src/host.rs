@@ -48,6 +48,8 @@ pub(crate) struct Host {
     pub backups: Vec<DiskImage>,
     /// The disk may lack writes that it acknowledged, and no sibling has promoted it since.
     pub has_lost_writes: bool,
+    /// The node is still copying the history, so its disk can replace no other.
+    pub is_history_partial: bool,
     /// The node does not start, even when a fault that crashed it ends.
     pub is_stopped: bool,
     /// The highest record that any run of the node has proposed for its pair.
@@ -101,6 +103,7 @@ impl Host {
             disk: Disk::default(),
             backups: Vec::new(),
             has_lost_writes: false,
+            is_history_partial: false,
             is_stopped: false,
             voter_ballot: 0,
             awaited_key_version: None,
@@ -345,6 +348,9 @@ impl Simulation {
                 if let Write::Replace { snapshot, .. } = &write {
                     host.has_lost_writes |= snapshot.is_none();
                     self.report.increment(if snapshot.is_some() { "snapshot" } else { "reset" });
+                    if process.node.get_status().missing_history_bytes > 0 && snapshot.is_some() {
+                        self.report.increment("snapshot without its history");
+                    }
                 }
                 host.disk.push_write(write, process.node.history_mut());
             }

@@ -24,12 +24,15 @@ const MEAN_LINK_DETECTION_MS: u64 = 15;
 
 /// Decides, from the sender and the receiver, whether a peer message is delivered.
 pub(crate) type MessageFilter = Box<dyn FnMut(AccountId, AccountId, &PeerMessage) -> bool>;
+type SiblingFilter = fn(&SiblingMessage) -> bool;
 type SiblingObserver = Box<dyn FnMut(&SiblingMessage)>;
 
 pub(crate) struct Network {
     pub config: NetworkConfig,
     pub partitions: BTreeMap<u64, Partition>,
     pub filter: Option<MessageFilter>,
+    /// Decides whether a message between siblings is delivered.
+    pub sibling_filter: SiblingFilter,
     /// Lets a scenario see what siblings send each other.
     pub sibling_observer: Option<SiblingObserver>,
     /// If the run has a network shape, peer messages cross these links before anything else happens to them.
@@ -90,6 +93,7 @@ impl Network {
             config: config.network.clone(),
             partitions: BTreeMap::new(),
             filter: None,
+            sibling_filter: |_| true,
             sibling_observer: None,
             shaped_links: None,
             is_refresh_scheduled: false,
@@ -236,6 +240,9 @@ impl Simulation {
         else {
             return;
         };
+        if !(self.network.sibling_filter)(message) {
+            return;
+        }
         let bytes = encode(message);
         self.record_trace(&bytes);
         self.network.sibling_observer.iter_mut().for_each(|observe| observe(message));

@@ -11,6 +11,7 @@ mod failover;
 mod feeds;
 mod ledger_cut;
 mod pacing;
+mod partial_history;
 mod reductions;
 mod relays;
 mod restores;

@@ -118,12 +118,21 @@ pub struct NodeStatus {
     pub single_node: bool,
     /// The number of the member's nodes that are in sync. Only the leader counts all of them.
     pub in_sync_count: usize,
+    /// The number of its nodes that vote, including one that is still copying the history. Only the leader counts all of them.
+    #[serde(default)]
+    pub voter_count: usize,
+    /// The number of its running nodes that have the whole history. Only the leader counts all of them.
+    #[serde(default)]
+    pub whole_copy_count: usize,
     /// The member's other nodes, except those that are declared lost.
     pub siblings: Vec<SiblingStatus>,
     /// The number of log entries that this node holds but has not applied.
     pub unapplied_entry_count: u64,
     /// The size of the member's payment history.
     pub history_bytes: u64,
+    /// The part of `history_bytes` that this node has yet to copy from a sibling.
+    #[serde(default)]
+    pub missing_history_bytes: u64,
     /// The part of `history_bytes` that is in the archive instead of the data directory.
     pub archived_bytes: u64,
     /// The height of the latest ledger block that this node knows.

@@ -213,11 +213,14 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         vouched: status.replication.is_voter,
         single_node: status.replication.is_sole_writer,
         in_sync_count: status.replication.in_sync_count,
+        voter_count: status.replication.voter_count,
+        whole_copy_count: status.replication.whole_copy_count,
         siblings: links
             .map(|(&replica, &connected)| SiblingStatus { replica, connected })
             .collect(),
         unapplied_entry_count: status.last_index.saturating_sub(status.applied_index),
         history_bytes: status.history_bytes,
+        missing_history_bytes: status.missing_history_bytes,
         archived_bytes: local.archived_bytes,
         ledger_height: status.ledger_height,
         ledger_lag_blocks: ledger_age_ms / block_interval_ms,

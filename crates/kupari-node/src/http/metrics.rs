@@ -107,6 +107,16 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
         ("single_node", "1 if new writes are on one disk only", node.single_node.into()),
         ("in_sync_nodes", "The member's nodes that are in sync", node.in_sync_count as i64),
         ("unapplied_entries", "Log entries not applied yet", node.unapplied_entry_count as i64),
+        (
+            "whole_history_copies",
+            "The member's running nodes that have the whole history",
+            node.whole_copy_count as i64,
+        ),
+        (
+            "missing_history_bytes",
+            "Payment history that this node has yet to copy",
+            node.missing_history_bytes as i64,
+        ),
         ("history_bytes", "Size of the payment history", node.history_bytes as i64),
         ("archived_bytes", "The part of the history in the archive", node.archived_bytes as i64),
         ("ledger_height", "Latest known ledger block", node.ledger_height as i64),

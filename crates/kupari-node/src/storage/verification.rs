@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fmt, fs, io, thread};
 
 use kupari_files::read_format_version;
+use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
 use serde::Serialize;
@@ -94,6 +95,12 @@ pub(super) fn read_history(
     start: HistoryPosition,
     mut visit_entry: impl FnMut(&[u8], HistoryPosition) -> io::Result<()>,
 ) -> io::Result<BackupSummary> {
+    if stored.snapshot.as_ref().is_some_and(MemberState::is_history_partial) {
+        let directory = source.display();
+        return Err(io::Error::other(format!(
+            "the node of {directory} has not copied the whole history yet"
+        )));
+    }
     // The history before the snapshot's position was durable before the snapshot. Should a running
     // node replace it meanwhile, the chained checksums do not lead to `end`.
     let end = get_history_position(stored)?;

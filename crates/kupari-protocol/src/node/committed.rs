@@ -24,7 +24,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn apply_committed(&mut self) -> Result {
-        if self.reset_write_count.is_some() {
+        if self.reset_write_count.is_some() || self.is_history_behind() {
             return Ok(());
         }
         // A transfer leaves the history ahead of the state. It may resume until this node appends itself.

@@ -158,7 +158,7 @@ impl<H: HistoryStore> Node<H> {
             self.watcher.request_settlement();
         }
         let last_index = self.replica.get_last_index();
-        if self.replica.get_leader().is_some() {
+        if self.replica.get_leader().is_some() && !self.replica.is_caretaker() {
             self.leaderless_state = None;
         } else if self.leaderless_state.as_ref().is_none_or(|(index, _)| *index != last_index) {
             self.leaderless_state =

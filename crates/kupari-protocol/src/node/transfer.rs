@@ -1,6 +1,6 @@
 //! Copies the leader's history and state to a node that its log cannot bring up to date.
 //!
-//! The follower fetches one **page** after another: the next entries of the history and, with the last
+//! The follower fetches one **page** after another: the next entries of the history and, with the first or the last
 //! of them, the snapshot. An entry or a snapshot can take minutes on a slow link. So the leader encodes
 //! each page once, and the follower fetches it in **chunks**, of which a stall or a new link repeats one.
 
@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::Node;
 use crate::history::{HistoryPosition, HistoryStore, catch_damage};
-use crate::node_io::{Effect, PagePosition, SiblingMessage};
+use crate::node_io::{Effect, PagePosition, SiblingMessage, SnapshotPolicy};
 use crate::state::MemberState;
 
 const CHUNK_TIMEOUT_MS: u64 = 2_000;
@@ -23,7 +23,7 @@ const CHUNK_TIMEOUT_MS: u64 = 2_000;
 const PAGE_LIFETIME_MS: u64 = 60_000;
 const MIN_CHUNK_BYTES: u64 = 4 << 10;
 
-/// The encodings of the next entries and, if they are the last ones, the snapshot that goes with them.
+/// The encodings of the next entries and, if the follower's [`SnapshotPolicy`] asks for it, the snapshot.
 type Page = (Vec<Vec<u8>>, Option<Install>);
 
 #[derive(Default)]
@@ -39,6 +39,7 @@ struct PageRequest {
     nonce: u64,
     leader: ReplicaId,
     start: HistoryPosition,
+    snapshot: SnapshotPolicy,
     /// 0 while the request for the next chunk has not been sent.
     retry_ms: u64,
     /// The encoding of which `received` is a prefix, and whether it is all of it.
@@ -113,22 +114,22 @@ impl<H: HistoryStore> Node<H> {
         let mut retry_ms = 0;
         if let Some(request) = self.take_current_request() {
             if request.is_complete {
-                self.apply_page(decode(&request.received)?)?;
+                let applied_index = self.applied_index;
+                self.apply_page(decode(&request.received)?, request.snapshot)?;
                 // The leader would encode another snapshot only to have it refused too.
-                if self.history.get_end() == request.start {
+                if self.history.get_end() == request.start && self.applied_index == applied_index {
                     retry_ms = now_ms + CHUNK_TIMEOUT_MS;
                 }
             } else {
                 self.transfer.request = Some(request);
             }
         }
-        if !self.needs_transfer() {
-            return Ok(());
-        }
+        let Some(snapshot) = self.find_needed_transfer() else { return Ok(()) };
         let request = self.transfer.request.get_or_insert_with(|| PageRequest {
             nonce: self.rng.random(),
             leader,
             start: self.history.get_end(),
+            snapshot,
             retry_ms,
             page_id: 0,
             received: Vec::new(),
@@ -137,7 +138,7 @@ impl<H: HistoryStore> Node<H> {
         if request.retry_ms <= now_ms {
             request.retry_ms = now_ms + CHUNK_TIMEOUT_MS;
             let (nonce, start, position) = (request.nonce, request.start, request.get_position());
-            let message = SiblingMessage::FetchHistory { nonce, start, position };
+            let message = SiblingMessage::FetchHistory { nonce, start, position, snapshot };
             self.effects.push_back(Effect::SendSibling { to: leader, message });
         }
         Ok(())
@@ -149,9 +150,10 @@ impl<H: HistoryStore> Node<H> {
         nonce: u64,
         start: HistoryPosition,
         requested: PagePosition,
+        snapshot: SnapshotPolicy,
     ) -> io::Result<()> {
         let Some(term) = self.replica.get_leading_term() else { return Ok(()) };
-        if self.reset_write_count.is_some() {
+        if self.reset_write_count.is_some() || self.replica.is_caretaker() {
             return Ok(());
         }
         let cached = self.transfer.outgoing_pages.remove(&follower);
@@ -163,7 +165,7 @@ impl<H: HistoryStore> Node<H> {
                     self.effects.push_back(Effect::SendSibling { to: follower, message });
                     return Ok(());
                 }
-                None => match self.read_page(follower, start)? {
+                None => match self.read_page(follower, start, snapshot)? {
                     Some(page) => (self.rng.random(), Bytes::from(encode(&page))),
                     // The follower asks again.
                     None => return Ok(()),
@@ -194,6 +196,7 @@ impl<H: HistoryStore> Node<H> {
         &mut self,
         follower: ReplicaId,
         start: HistoryPosition,
+        snapshot: SnapshotPolicy,
     ) -> io::Result<Option<Page>> {
         let (mut entries, mut position) = (Vec::new(), start);
         while position != self.history_end
@@ -206,29 +209,54 @@ impl<H: HistoryStore> Node<H> {
             entries.push(entry);
             position = next_position;
         }
-        let state =
-            (position == self.history_end).then(|| self.committed.encode_snapshot(position));
+        let has_snapshot = match snapshot {
+            SnapshotPolicy::Never => false,
+            SnapshotPolicy::LastPage => position == self.history_end,
+            SnapshotPolicy::FirstPage => true,
+        };
+        let state = has_snapshot.then(|| self.committed.encode_snapshot(self.history_end));
         let install = state.and_then(|state| self.replica.create_install(follower, state.into()));
         Ok(Some((entries, install)))
     }
 
-    /// Describes how far this node has copied the history, while it does.
-    pub(super) fn describe_transfer(&self) -> Option<String> {
-        let (leader, total_bytes) =
-            (self.replica.get_leader()?, self.transfer.leader_history_bytes);
-        let copied_bytes = self.history.get_end().offset;
-        (self.needs_transfer() && copied_bytes < total_bytes).then(|| {
-            let (percent, total_mib) = (copied_bytes * 100 / total_bytes, total_bytes.div_ceil(1 << 20));
-            format!("a snapshot from node {leader}: {percent}% of its {total_mib} MiB of history are copied")
-        })
+    /// Returns the size of the member's history, as far as this node knows.
+    pub(super) fn get_history_bytes(&self) -> u64 {
+        let leader_bytes = self.find_needed_transfer().map(|_| self.transfer.leader_history_bytes);
+        self.history_end.offset.max(leader_bytes.unwrap_or(0))
     }
 
-    fn needs_transfer(&self) -> bool {
-        self.replica.needs_snapshot() && self.reset_write_count.is_none()
+    /// Describes how far this node has copied the history, while it does.
+    pub(super) fn describe_transfer(&self) -> Option<String> {
+        let leader = self.replica.get_leader().filter(|&leader| leader != self.options.replica)?;
+        let (copied_bytes, total_bytes) = (self.history.get_end().offset, self.get_history_bytes());
+        let subject = match self.replica.needs_snapshot() {
+            true if copied_bytes < total_bytes => "a snapshot",
+            false if self.partial_history.is_some() => "the history",
+            _ => return None,
+        };
+        let (percent, total_mib) =
+            (copied_bytes * 100 / total_bytes.max(1), total_bytes.div_ceil(1 << 20));
+        Some(format!(
+            "{subject} from node {leader}: {percent}% of its {total_mib} MiB of history are copied"
+        ))
+    }
+
+    fn find_needed_transfer(&self) -> Option<SnapshotPolicy> {
+        if self.reset_write_count.is_some() {
+            None
+        } else if !self.replica.needs_snapshot() {
+            // The history of a leader with another log may diverge from the state.
+            (self.is_history_behind() && self.replica.has_matched_leader())
+                .then_some(SnapshotPolicy::Never)
+        } else if self.may_defer_history() {
+            Some(SnapshotPolicy::FirstPage)
+        } else {
+            Some(SnapshotPolicy::LastPage)
+        }
     }
 
     fn is_current_request(&self, request: &PageRequest) -> bool {
-        self.needs_transfer()
+        self.find_needed_transfer() == Some(request.snapshot)
             && request.start == self.history.get_end()
             && Some(request.leader) == self.replica.get_leader()
     }
@@ -237,27 +265,59 @@ impl<H: HistoryStore> Node<H> {
         self.transfer.request.take().filter(|request| self.is_current_request(request))
     }
 
-    fn apply_page(&mut self, (entries, install): Page) -> io::Result<()> {
+    fn apply_page(&mut self, (entries, install): Page, policy: SnapshotPolicy) -> io::Result<()> {
+        let install = install.filter(|install| self.replica.can_install(install));
+        match policy {
+            SnapshotPolicy::Never => return self.append_missing_entries(entries),
+            // The entries may belong to another timeline than the present state.
+            SnapshotPolicy::FirstPage if install.is_none() => return Ok(()),
+            SnapshotPolicy::FirstPage | SnapshotPolicy::LastPage => {}
+        }
         entries.into_iter().try_for_each(|entry| self.history.append_encoded(entry))?;
-        if let Some(install) = install.filter(|install| self.replica.can_install(install)) {
+        if let Some(mut install) = install {
             let snapshot = Some(&install.snapshot);
             (self.history_end, self.committed) =
                 MemberState::from_snapshot(&self.membership, self.options.member, snapshot)?;
+            if self.is_history_behind() {
+                let state = self
+                    .committed
+                    .encode_partial_snapshot(self.history.get_end(), self.history_end);
+                install.snapshot.state = state.into();
+            }
+            self.detect_partial_history();
             self.applied_index = install.snapshot.position.index;
             self.replica.install(self.now, install);
         }
         Ok(())
     }
 
+    /// Appends those of `entries` that precede the state.
+    fn append_missing_entries(&mut self, entries: Vec<Vec<u8>>) -> io::Result<()> {
+        for entry in entries {
+            if self.is_history_behind() {
+                self.history.append_encoded(entry)?;
+            }
+        }
+        if !self.is_history_behind() && self.history.get_end() != self.history_end {
+            tracing::error!(
+                "erasing this node's log, because the copied history does not lead to its state"
+            );
+            self.erase_log()?;
+        }
+        Ok(())
+    }
+
     /// The history belongs to a timeline that the member abandoned when it was restored.
     pub(super) fn handle_history_diverged(&mut self, nonce: u64) -> io::Result<()> {
-        let request = self.transfer.request.as_ref();
+        // A new leader with this node's log may have yet to apply it.
+        let request =
+            self.transfer.request.as_ref().filter(|it| it.snapshot != SnapshotPolicy::Never);
         if !request
             .is_some_and(|request| request.nonce == nonce && self.is_current_request(request))
         {
             return Ok(());
         }
-        if self.history.get_end() != self.history_end {
+        if self.history.get_end().offset > self.history_end.offset {
             // Pages from an earlier leader may be ahead of this one.
             return self.history.truncate(self.history_end);
         }
@@ -265,6 +325,12 @@ impl<H: HistoryStore> Node<H> {
             is_restored = self.replica.is_log_restored(),
             "erasing this node's log, because the member has continued without it since a rollback"
         );
+        self.erase_log()
+    }
+
+    /// Continues as a node with an empty disk.
+    pub(super) fn erase_log(&mut self) -> io::Result<()> {
+        self.set_partial_history(None);
         self.replica.reset();
         (self.history_end, self.committed) =
             MemberState::from_snapshot(&self.membership, self.options.member, None)?;

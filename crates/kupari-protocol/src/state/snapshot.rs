@@ -1,4 +1,7 @@
 //! The encoding of a snapshot: a format version, the end of the history, and a section per domain.
+//!
+//! The end at the start is what the node's history file contains. If the node is still copying the history,
+//! the later end that goes with the state follows the sections.
 
 #[cfg(test)]
 mod golden;
@@ -17,19 +20,21 @@ use crate::migration;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
+/// Replaces `VERSION_MARKER` if the node is still copying the history.
+const PARTIAL_MARKER: [u8; 8] = [0xfe; 8];
 /// The version of the layout around the sections. A change to a domain raises only its own version.
 const VERSION: u32 = 8;
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
-    match snapshot.state.strip_prefix(&VERSION_MARKER) {
+    match [VERSION_MARKER, PARTIAL_MARKER].iter().find_map(|it| snapshot.state.strip_prefix(it)) {
         Some(mut bytes) => Ok((u32::deserialize(&mut bytes)?, bytes)),
         None => Ok((2, &snapshot.state)),
     }
 }
 
 impl MemberState {
-    /// Returns the end of the history that `snapshot` refers to.
+    /// Returns the end of the history that was stored with `snapshot`.
     pub fn read_history_end(snapshot: &Snapshot) -> io::Result<HistoryPosition> {
         HistoryPosition::deserialize(&mut split_version(snapshot)?.1)
     }
@@ -39,6 +44,12 @@ impl MemberState {
         Ok(split_version(snapshot)?.0 == 2)
     }
 
+    /// Returns whether the node that wrote `snapshot` lacked a part of the history.
+    pub fn is_history_partial(snapshot: &Snapshot) -> bool {
+        snapshot.state.starts_with(&PARTIAL_MARKER)
+    }
+
+    /// Returns the state, and the end of the history that goes with it.
     pub(crate) fn from_snapshot(
         membership: &Membership,
         member: AccountId,
@@ -66,12 +77,29 @@ impl MemberState {
                 )));
             }
         };
+        let is_partial = snapshot.is_some_and(Self::is_history_partial);
+        let history_end =
+            if is_partial { HistoryPosition::deserialize(bytes)? } else { history_end };
         match bytes.len() {
             0 => Ok((history_end, state)),
             byte_count => {
                 Err(create_error(format!("the snapshot has {byte_count} trailing bytes")))
             }
         }
+    }
+
+    /// Like [`Self::encode_snapshot`], for a node that has the history only up to `stored_end`.
+    pub(crate) fn encode_partial_snapshot(
+        &self,
+        stored_end: HistoryPosition,
+        history_end: HistoryPosition,
+    ) -> Vec<u8> {
+        let mut bytes = self.encode_snapshot(stored_end);
+        if stored_end != history_end {
+            bytes[..PARTIAL_MARKER.len()].copy_from_slice(&PARTIAL_MARKER);
+            bytes.extend(encode(&history_end));
+        }
+        bytes
     }
 
     pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {

@@ -89,7 +89,7 @@ fn decide_election(
         is_decided && (state.is_voter || is_recovery && may_win_recovery(state, votes, config))
     });
     let (&winner, _) = eligible.max_by_key(|&(&replica, state)| {
-        (state.last, successor == Some(replica), Reverse(replica))
+        (state.last, !state.is_history_partial, successor == Some(replica), Reverse(replica))
     })?;
     Some(Outcome { winner, is_recovery })
 }

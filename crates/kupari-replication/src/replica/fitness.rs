@@ -36,6 +36,8 @@ pub enum Impairment {
     SlowDisk,
     /// It does not reach a quorum of members.
     NoUplink,
+    /// It is still copying the history.
+    PartialHistory,
 }
 
 impl fmt::Display for Impairment {
@@ -46,6 +48,9 @@ impl fmt::Display for Impairment {
                 "has a slow disk, whose writes take several times as long as a sibling's"
             }
             Self::NoUplink => "does not reach the quorum of members that a sibling reaches",
+            Self::PartialHistory => {
+                "is still copying the history, and cannot lead until it has all of it"
+            }
         })
     }
 }

@@ -43,6 +43,7 @@ impl Replica {
         self.uses_register()
             && self.get_leader().is_none()
             && (self.is_voter || self.takeover.claim_count > 0)
+            || self.uses_register() && self.is_caretaker()
             || self.health.is_uplink_lost
             || self.clock.get_ms() < self.health.standby_until_ms
     }
@@ -88,6 +89,9 @@ impl Replica {
     }
 
     pub(super) fn advance_handover(&mut self) {
+        if let Some(successor) = self.find_caretaker_successor() {
+            return self.hand_over(successor, Impairment::PartialHistory);
+        }
         let Role::Leader(leadership) = &self.role else { return };
         if self.health.is_connecting
             || !self.clock.has_elapsed(leadership.started_ms, self.config.timeouts.impairment_ms)
@@ -98,10 +102,14 @@ impl Replica {
             let comparison = &self.siblings[&replica].comparison;
             let impairment = comparison
                 .find_disadvantage(&self.config.timeouts, self.clock.get_ms())
-                .filter(|_| progress.is_in_sync())?;
+                .filter(|_| progress.is_in_sync() && !self.siblings[&replica].is_history_partial)?;
             Some((comparison.iter_sibling_impairments().max(), replica, impairment))
         });
         let Some((_, successor, impairment)) = candidates.min() else { return };
+        self.hand_over(successor, impairment);
+    }
+
+    fn hand_over(&mut self, successor: ReplicaId, impairment: Impairment) {
         self.outputs.push_back(Output::Handover { successor, impairment });
         self.health.is_uplink_lost = impairment == Impairment::NoUplink;
         for replica in self.siblings.keys().copied().collect::<Vec<_>>() {

@@ -33,6 +33,7 @@ impl Replica {
         (sibling.heard_ms, sibling.last_message_ms) = (now_ms, now_ms);
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         sibling.is_learner = !sender.is_voter;
+        sibling.is_history_partial = sender.is_history_partial;
         sibling.is_requeueing = message.is_requeueing;
         sibling.is_unfilled = sibling.is_learner && (sender.is_restored || sender.last.index == 0);
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
@@ -160,6 +161,7 @@ impl Replica {
             is_voter: self.is_current_voter(),
             exclusion: self.exclusion,
             is_restored: self.is_log_restored(),
+            is_history_partial: self.is_history_partial,
         }
     }
 

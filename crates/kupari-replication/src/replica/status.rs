@@ -19,7 +19,11 @@ pub struct Status {
     pub lacks_witnesses: bool,
     /// The number of current voters that this node knows of. A follower knows only of
     /// itself and the leader.
+    pub voter_count: usize,
+    /// Those of them that have the whole history.
     pub in_sync_count: usize,
+    /// The nodes that it knows to have the whole history, whether or not they vote.
+    pub whole_copy_count: usize,
     /// The nodes that this one knows to be worse than a sibling, and in what respect.
     pub impairments: BTreeSet<(ReplicaId, Impairment)>,
 }
@@ -28,7 +32,7 @@ impl Replica {
     /// Returns this node's view of the replication.
     pub fn get_status(&self) -> Status {
         let is_voter = self.is_current_voter();
-        let in_sync_count = match self.role {
+        let voter_count = match self.role {
             Role::Leader(ref leadership) => {
                 let in_sync = leadership.followers.iter().filter(|&(&replica, progress)| {
                     self.is_answering(progress)
@@ -41,14 +45,17 @@ impl Replica {
             Role::Follower { .. } => 1 + usize::from(is_voter && !self.needs_snapshot()),
             Role::Leaderless { .. } | Role::Candidate(_) => usize::from(is_voter),
         };
+        let whole_copy_count = self.count_whole_copies();
         Status {
             is_voter,
             is_sole_writer: self.siblings.is_empty() || self.is_sole_writer(),
-            waiting_on: self.describe_wait(in_sync_count),
+            waiting_on: self.describe_wait(voter_count),
             lacks_witnesses: self.get_leader().is_none()
                 && self.awaits_register()
                 && !self.has_partial_quorum(),
-            in_sync_count,
+            voter_count,
+            in_sync_count: voter_count.min(whole_copy_count),
+            whole_copy_count,
             impairments: self.list_impairments(),
         }
     }
@@ -60,19 +67,27 @@ impl Replica {
             let own = comparison.iter_own_impairments().map(move |kind| (own_id, kind));
             own.chain(comparison.iter_sibling_impairments().map(move |kind| (replica, kind)))
         });
+        let partial_replicas = (self.siblings.iter())
+            .filter(|(_, sibling)| sibling.is_history_partial && self.is_reachable(sibling))
+            .map(|(&replica, _)| replica)
+            .chain(self.is_history_partial.then_some(own_id));
         compared
             .filter(|&(_, kind)| kind != Impairment::NoUplink)
+            .chain(partial_replicas.map(|replica| (replica, Impairment::PartialHistory)))
             .chain(self.health.is_uplink_lost.then_some((own_id, Impairment::NoUplink)))
             .collect()
     }
 
-    fn describe_wait(&self, in_sync_count: usize) -> Option<String> {
+    fn describe_wait(&self, voter_count: usize) -> Option<String> {
         let timeout_ms = self.config.timeouts.disk_stall_ms;
         if self.log.get_pending_write_ms(self.disk_clock.get_ms()) >= timeout_ms {
             return Some(format!("a disk write that has taken more than {timeout_ms} ms"));
         }
         match self.role {
-            Role::Leader(_) if in_sync_count >= self.get_quorum_size() => None,
+            Role::Leader(_) if self.is_history_partial => {
+                Some("a node with the whole history to catch up, or to be declared lost".to_owned())
+            }
+            Role::Leader(_) if voter_count >= self.get_quorum_size() => None,
             Role::Leader(_) if self.is_sole_writer() && !self.needs_claim() => None,
             Role::Follower { leader, .. } if self.needs_snapshot() => {
                 Some(format!("a snapshot from node {leader}"))

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kupari_contract::{AuthenticatedTransaction, Contract};
 use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryStore;
+use kupari_replication::Impairment;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
@@ -105,7 +106,10 @@ impl Simulation {
         let host = &mut self.hosts[host_id];
         let (member, process) = (host.member, host.process.as_mut().expect("it has just run"));
         let status = process.node.get_status();
+        let is_partial =
+            status.replication.impairments.contains(&(host.replica, Impairment::PartialHistory));
         host.has_lost_writes &= !status.replication.is_voter;
+        host.is_history_partial = is_partial;
         if let Some(entry) =
             host.disk.durable.log.entries.last().filter(|_| status.replication.is_voter)
         {

@@ -10,6 +10,7 @@ mod commands;
 #[cfg(target_os = "linux")]
 mod disk_errors;
 mod file_damage;
+mod partial_history;
 mod removal;
 
 use std::time::Duration;
