@@ -77,6 +77,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 - [The baseline](measurements/baseline.md)
 - [The speed of a catch-up](measurements/catch-up.md)
+- [Figures of single components, from releases before version 8](measurements/component-figures.md)
 - [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
 - [What the new fault handling costs](measurements/cost-of-fault-handling.md)
 - [What a bundle costs a node](measurements/cost-per-bundle.md)
@@ -96,6 +97,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 - [Review of the tests that changed with pipelining](reviews/changed-tests-for-pipelining.md)
 - [Review of caveats and defaults](reviews/defaults-review.md)
+- [Known failures of other systems](reviews/failures-of-other-systems.md)
 - [Independent test of the feed's totals, the interval clock and the requeue](reviews/feed-clock-and-replication.md)
 - [The independent check](reviews/independent-check.md)
 - [Independent test of the ledger's mirror and restore](reviews/ledger-mirror.md)

@@ -35,7 +35,7 @@ Each figure is one run of 20 s with `--no-settle` and steal under one core, unle
 | 99 members paused | payments continue | 2 s | 495 ms | Goal met |
 | 99 members [Byzantine](../../docs/byzantine.md), `--attacks silence`; commit `4254ea7` | promises hold | 2 s | 419 ms, over only two or three turns | Goal met |
 | The same with [all attacks](../../docs/byzantine.md#measured-finality), 40 s; commit `d63564a` | promises hold | 2 s | 1,362, 1,480, 2,419 ms | Goal met in two of three runs |
-| The [active node is killed](../../docs/recovery.md#measured-times), of three | 2 s | 1 s | Pays again after 0.94, 1.06, 1.14 s | Goal met in one of three runs |
+| The [active node is killed](../../docs/recovery.md#timing-a-failover), of three | 2 s | 1 s | Pays again after 0.94, 1.06, 1.14 s | Goal met in one of three runs |
 | The same, of two; commit `4254ea7` | 2 blocks | 1 block | Pays again after 31.0 s | Goal missed by 1 s |
 | A member returns after an hour | 30 s; 5 min | 5 s; 1 min | Pays after 2.0-2.3 s. Feed complete after 48 s; the busiest payee's after 228 s | Goal met, except for the busiest payee's feed |
 | One member alone settles an hour | 10 blocks | 1 block, 500 KB | 21.7 million payments in 426 KB, included 1 block after submission and 6 after the attack | Goal met from submission |
@@ -65,13 +65,13 @@ random: no Byzantine member served a whole turn in these three. A turn of a cens
 
 ## Search and statements
 
-[The measurements](../../docs/treasury.md#measurements) met every target: 50 ms for a lookup or a page, 30 s for a file of 100,000 rows, 200,000 entries/s for an
+[The measurements](component-figures.md#search-and-exports) met every target: 50 ms for a lookup or a page, 30 s for a file of 100,000 rows, 200,000 entries/s for an
 export, and a finality of 2 s meanwhile.
 
 ## Tests
 
 At commit `9448931`, simulator seeds 200,000 to 219,999 passed, and so did 200 seeds with 31 members and 6 with 300. The runs with
-[faults at full size](../../docs/testing.md#faults-at-full-size) are of commit `cfca639`.
+[faults at full size](component-figures.md#faults-at-full-size) are of commit `cfca639`.
 
 `scripts/check-guards.sh` had the guard `inherited-pending-ids`, for the ids in an earlier term's pending batch. None of 3,000 seeds noticed its
 removal, and a scripted scenario did. The [registry of ids](../decisions/linearizability.md) has replaced that code.

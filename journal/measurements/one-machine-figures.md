@@ -44,7 +44,7 @@ a member that stays offline are not in the figures.
 | 20 members killed, the aggregators first | 690 ms in the worst 10 s window |
 | 99 members paused | 495 ms |
 
-Other pages have the figures for [Byzantine members](../../docs/byzantine.md#measured-finality), a [failover](../../docs/recovery.md#measured-times), and
+Other pages have the figures for [Byzantine members](../../docs/byzantine.md#measured-finality), a [failover](../../docs/recovery.md#timing-a-failover), and
 [memory, disk, catch-up and settlement over an hour](one-hour.md). These are the two fault schedules:
 
 ```sh
