@@ -15,7 +15,7 @@ use kupari_protocol::scheduler::{
 use rand::{RngExt, SeedableRng};
 
 use self::bottlenecks::Bottlenecks;
-use self::connection::Connection;
+use self::connection::{Connection, PACKET_BYTES};
 pub use self::shape::NetworkPreset;
 pub(crate) use self::shape::NetworkShape;
 pub(crate) use self::shape::Path;
@@ -57,6 +57,8 @@ struct HostLinks<Payload> {
 pub(crate) struct Links<Payload> {
     /// May be changed at any time, except for the number of machines.
     pub shape: NetworkShape,
+    /// The TCP segments that have been sent, without acknowledgements.
+    pub segment_count: u64,
     hosts: Vec<HostLinks<Payload>>,
     bottlenecks: Bottlenecks,
     events: EventQueue<LinkEvent<Payload>>,
@@ -78,7 +80,8 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
             }
         };
         let hosts = host_members.iter().enumerate().map(create_host).collect();
-        Self { shape, hosts, bottlenecks: Bottlenecks::default(), events, connection_count: 0, rng }
+        let bottlenecks = Bottlenecks::default();
+        Self { shape, segment_count: 0, hosts, bottlenecks, events, connection_count: 0, rng }
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -234,7 +237,8 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
             if now_ms < connection.blocked_until_ms {
                 return;
             }
-            let enqueue_bytes = |byte_count| {
+            let enqueue_bytes = |byte_count: usize| {
+                self.segment_count += byte_count.div_ceil(PACKET_BYTES) as u64;
                 self.bottlenecks.enqueue_bytes(now_ms, &self.shape, machines, byte_count)
             };
             let sent = connection.transmit_frame(now_ms, path, &mut self.rng, enqueue_bytes);

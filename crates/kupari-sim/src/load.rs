@@ -9,9 +9,9 @@ mod cpu;
 mod runs;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod workload;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_contract::MemoryLedger;
@@ -28,6 +28,7 @@ use rand::{RngExt, SeedableRng};
 use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
 use self::cpu::{Cores, SYNC_US, compute_step_us};
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
+use self::traffic::TrafficSample;
 use self::workload::{Finality, Payment, Workload};
 use crate::crypto::{RecordingSigner, get_ledger_keys, take_operation_counts};
 use crate::ledger::sign_view;
@@ -83,6 +84,7 @@ struct LoadSimulation {
     ledger: MemoryLedger,
     block_interval_ms: u64,
     workload: Workload,
+    traffic: TrafficSample,
     delayed_inputs: EventQueue<(usize, Input)>,
     cores: Cores<Job>,
     /// The effects of the steps that are running, by member.
@@ -133,6 +135,7 @@ impl LoadSimulation {
             membership,
             block_interval_ms: config.parameters.block_interval_ms,
             workload: Workload::new(member_count, rng.random()),
+            traffic: TrafficSample::default(),
             delayed_inputs: EventQueue::new(),
             cores: Cores::new(member_count),
             running_steps: EventQueue::new(),
@@ -303,7 +306,10 @@ impl LoadSimulation {
         let member = &mut self.members[index];
         match effect {
             Effect::SendPeer { to, message } => self.send_message(index, [to.index()], &message),
-            Effect::Broadcast(message) => self.send_message(index, 0..self.members.len(), &message),
+            Effect::Broadcast(message) => {
+                self.traffic.note_broadcast(index, &message);
+                self.send_message(index, 0..self.members.len(), &message);
+            }
             Effect::QueryLedgerHeight { nonce } => {
                 let height = self.ledger.view().height;
                 member.inbox.push(Input::LedgerHeight(HeightAnswer { nonce, height }));
@@ -312,6 +318,7 @@ impl LoadSimulation {
                 member.write_count += 1;
                 if let kupari_replication::Write::Append { entries, .. } = write {
                     let byte_count = get_encoded_size(&entries) + APPEND_OVERHEAD_BYTES;
+                    self.traffic.note_log_entry(byte_count);
                     member.replicated_ms =
                         self.now_ms + self.links.replicate_bytes(index, byte_count);
                 }
@@ -372,15 +379,6 @@ impl LoadSimulation {
 
     fn compute_finality(&self, is_selected: impl Fn(&Payment) -> bool) -> Finality {
         self.workload.compute_finality(self.now_ms, is_selected)
-    }
-
-    /// Returns the bytes that all members have sent since the previous call, by message type.
-    fn take_sent_bytes(&mut self) -> BTreeMap<&'static str, u64> {
-        let mut totals = BTreeMap::new();
-        for (name, counters) in self.links.take_counters().flatten() {
-            *totals.entry(name).or_default() += counters.sent_bytes;
-        }
-        totals
     }
 }
 

@@ -13,6 +13,7 @@ use crate::SimulationRng;
 const SEGMENT_BYTES: usize = 1_448;
 /// The IP and TCP headers of a segment.
 const SEGMENT_HEADER_BYTES: usize = 52;
+pub(super) const PACKET_BYTES: usize = SEGMENT_BYTES + SEGMENT_HEADER_BYTES;
 const TLS_RECORD_BYTES: usize = 22;
 /// What `ss` showed on idle connections between sites.
 const INITIAL_WINDOW_BYTES: usize = 18 * SEGMENT_BYTES;

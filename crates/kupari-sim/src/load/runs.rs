@@ -1,11 +1,11 @@
 //! The two kinds of run under load: a measurement on a named network, and a check that a random
 //! network recovers from a random disturbance.
 
-use std::collections::BTreeMap;
-
+use kupari_types::MAX_LOCKED_HEADERS;
 use rand::{RngExt, SeedableRng};
 
 use super::LoadSimulation;
+use super::traffic::summarize_traffic;
 use crate::config::choose;
 use crate::links::{NetworkPreset, NetworkShape, Path};
 use crate::report::require;
@@ -43,6 +43,9 @@ pub struct LoadOptions {
     /// Makes a third of the members Byzantine. Only the others get the load.
     #[arg(long, value_enum)]
     pub scenario: Option<Scenario>,
+    /// Also prints the finality, the aggregators and the traffic of each second.
+    #[arg(long)]
+    pub timeline: bool,
     /// Decides the payments, the losses and the order of the aggregators.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -61,8 +64,8 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     if let Some(scenario) = options.scenario {
         simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
     }
-    let (start_ms, mut peak_bytes) = (simulation.now_ms, BTreeMap::<_, u64>::new());
-    simulation.take_sent_bytes();
+    let (start_ms, mut samples) = (simulation.now_ms, Vec::new());
+    simulation.take_traffic();
     for second in 0..options.seconds {
         let is_burst = options.bursts && (10..12).contains(&(second % 20));
         simulation.rate = options.rate * if is_burst { 10 } else { 1 };
@@ -70,10 +73,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
             simulation.links.shape.move_congestion(simulation.now_ms - start_ms);
         }
         simulation.run_for(1_000);
-        for (name, byte_count) in simulation.take_sent_bytes() {
-            let peak = peak_bytes.entry(name).or_default();
-            *peak = byte_count.max(*peak);
-        }
+        samples.push(simulation.take_traffic());
     }
     let window_starts_ms = (start_ms..simulation.now_ms).step_by(WINDOW_MS as usize);
     let used_cores = simulation.cores.used_us as f64 / (1e6 * f64::from(options.seconds));
@@ -99,10 +99,10 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         });
         format!("within site {}: {finality}", site + 1)
     }));
-    peak_bytes.retain(|_, byte_count| *byte_count >= 100_000);
-    let describe_peak =
-        |(name, byte_count)| format!("peak of {name}: {:.1} MB/s", byte_count as f64 / 1e6);
-    lines.extend(peak_bytes.into_iter().map(describe_peak));
+    lines.extend(summarize_traffic(&samples, member_count));
+    if options.timeline {
+        lines.extend(samples.iter().map(|sample| simulation.describe_second(sample)));
+    }
     lines
 }
 
@@ -119,15 +119,28 @@ enum Disturbance {
 
 /// Runs the peak load on an uneven network that `seed` draws, and disturbs it for some seconds.
 /// Requires normal finality from 5 s after the disturbance, and no backlog 5 s after the load.
+/// Does so without pipelining, and then with it.
 pub fn check_recovery(seed: u64, member_count: Option<usize>) -> Result<Report, Violation> {
+    let mut report = check_recovery_with_window(seed, member_count, 1)?;
+    report.merge_counts(&check_recovery_with_window(seed, member_count, MAX_LOCKED_HEADERS)?);
+    Ok(report)
+}
+
+fn check_recovery_with_window(
+    seed: u64,
+    member_count: Option<usize>,
+    window: usize,
+) -> Result<Report, Violation> {
+    let _span = tracing::info_span!("run", window).entered();
     let rng = &mut SimulationRng::seed_from_u64(!seed);
     let member_count = member_count.unwrap_or(choose(rng, &[25, 31, 40]));
     // A cycle can be five times as short as on three sites, which adds headers to the bundles.
     let load_kbit_s = 2 * LOAD_KBIT_S_PER_MEMBER * member_count as u64;
     let shape = NetworkShape::from_rng(rng, member_count, load_kbit_s);
     tracing::info!(?shape);
-    let mut simulation =
-        LoadSimulation::start(Config::create_fault_free(seed, member_count), shape.clone());
+    let mut config = Config::create_fault_free(seed, member_count);
+    config.tuning.max_pending_batches = window;
+    let mut simulation = LoadSimulation::start(config, shape.clone());
     let rate = RATE_PER_MEMBER * member_count as u64;
     simulation.rate = rate;
     simulation.run_for(WINDOW_MS);
@@ -174,7 +187,7 @@ pub fn check_recovery(seed: u64, member_count: Option<usize>) -> Result<Report, 
     require!(
         recovered.p99_ms <= normal.p99_ms * 3 / 2 + 500 && overall.unfinished_count == 0,
         Backlog,
-        "finality is {normal} before {disturbance:?}, {recovered} after it, and {overall} overall"
+        "with a window of {window}, finality is {normal} before {disturbance:?}, {recovered} after it, and {overall} overall"
     );
     for member in 0..member_count {
         let byte_count = simulation.links.count_backlog_bytes(member);
