@@ -28,6 +28,12 @@ impl RateLimit {
         self.full_at_ns = self.full_at_ns.max(now_ms * 1_000_000).saturating_add(cost_ns);
     }
 
+    /// Returns `units` that were taken.
+    pub fn refund_units(&mut self, units: u64) {
+        let cost_ns = units.saturating_mul(1_000_000_000) / self.units_per_second;
+        self.full_at_ns = self.full_at_ns.saturating_sub(cost_ns);
+    }
+
     /// Takes one unit unless the bucket is in debt. Returns whether it did.
     pub fn try_acquire(&mut self, now_ms: u64) -> bool {
         let is_ready = self.get_ready_ms() <= now_ms;

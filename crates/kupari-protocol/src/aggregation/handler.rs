@@ -9,7 +9,6 @@ use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
-use crate::chain::fetch_queue::FetchReason;
 use crate::message::Bundle;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -18,8 +17,10 @@ use crate::step::invalid::InvalidData;
 const MAX_CERTIFIED_ROOT_COUNT: usize = 32;
 
 pub(crate) enum AggregationEvent {
-    /// The sender has asked for a copy of this bundle.
-    BundleRequested(Arc<Bundle>),
+    /// The sender has asked for this copy of a bundle, or of its shards.
+    BundleRequested(AggregationMessage),
+    /// The first notice of a bundle of this aggregator has come through a relay.
+    Announced(AccountId),
     /// A copy that counts as a message from each aggregator that announced it.
     BundleCopy(Arc<Bundle>),
     Certified(CertificateOutcome),
@@ -66,18 +67,23 @@ impl Aggregation {
             }
             AggregationMessage::Shard(shard) => self.relay.handle_shard(step, from, shard),
             AggregationMessage::FetchBundle(digest) => {
-                if let Some(bundle) = self.relay.handle_fetch(from, &digest) {
-                    return Ok(Some(AggregationEvent::BundleRequested(bundle)));
-                }
+                let answer = self.relay.handle_fetch(from, &digest, None);
+                return Ok(answer.map(AggregationEvent::BundleRequested));
+            }
+            AggregationMessage::FetchShards { digest, mask } => {
+                let answer = self.relay.handle_fetch(from, &digest, Some(mask));
+                return Ok(answer.map(AggregationEvent::BundleRequested));
+            }
+            AggregationMessage::RepairShards { shards } => {
+                self.relay.handle_repair_shards(step.now_ms(), from, shards)
+            }
+            AggregationMessage::FetchNotice(root) => {
+                self.relay.handle_notice_request(step, from, &root)
             }
             AggregationMessage::RelayedNotice(signed) => {
-                self.relay.handle_relayed_notice(
-                    step,
-                    &self.pacemaker,
-                    &self.ranking,
-                    from,
-                    &signed,
-                );
+                let Self { relay, pacemaker, ranking, .. } = self;
+                let is_new = relay.handle_relayed_notice(step, pacemaker, ranking, from, &signed);
+                return Ok(is_new.then_some(AggregationEvent::Announced(signed.aggregator)));
             }
             AggregationMessage::Echo(nonce) => {
                 step.send(from, AggregationMessage::EchoReply(nonce))
@@ -154,7 +160,14 @@ impl Aggregation {
             }
             self.endorser.apply_reductions(step, chain, &self.pacemaker);
             if !self.endorser.holds_bundle(aggregator, &certificate.root) {
-                chain.fetch_queue.push(aggregator, FetchReason::Unknown);
+                let fetch_queue = &mut chain.fetch_queue;
+                self.relay.handle_unannounced_certificate(
+                    step,
+                    fetch_queue,
+                    aggregator,
+                    certificate,
+                    time_ms,
+                );
             }
             outcome = self.apply_certificate(step, chain, aggregator, certificate)?;
         }

@@ -6,9 +6,10 @@ pub(crate) mod relay;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::encoding::decode_member_list;
+use kupari_types::encoding::{decode_bounded_list, decode_member_list};
 use kupari_types::{AccountId, Batch, Certificate, Digest, Epoch, MemberSet};
 
+use self::relay::MAX_SHARD_COUNT;
 pub use crate::chain::pacemaker::ticks::TickReport;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced, Verification};
@@ -86,8 +87,23 @@ define_tagged_enum! {
         Echo(u64) = 80,
         /// Answers an `Echo`.
         EchoReply(u64) = 81,
-        /// A copy of a `BundleNotice` that may have been lost. Its sender is not trusted.
+        /// A `BundleNotice` that accompanies a shard. Its sender is not trusted.
         RelayedNotice(Arc<SignedNotice>) = 82,
+        /// Asks for `RepairShards`, or else for a `RelayedBundle`.
+        FetchShards {
+            /// The bundle's [`Bundle::compute_digest`].
+            digest: Digest,
+            /// A bit for each requested shard index.
+            mask: u64,
+        } = 83,
+        /// Answers `FetchShards`. Its sender is not trusted.
+        RepairShards {
+            /// The shards.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, { MAX_SHARD_COUNT as usize }>")]
+            shards: Vec<Shard>,
+        } = 84,
+        /// Asks an aggregator for the `BundleNotice` with this root, and for its next ones.
+        FetchNotice(Digest) = 85,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
             /// The root of the bundle.
@@ -143,6 +159,9 @@ impl MessageLimits for AggregationMessage {
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
             Self::Defer { .. } => ("defer", Control, ROUND_LIFETIME_MS),
             Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),
+            Self::FetchShards { .. } => ("fetch_shards", Control, ROUND_LIFETIME_MS),
+            Self::FetchNotice(_) => ("fetch_notice", Control, ROUND_LIFETIME_MS),
+            Self::RepairShards { .. } => ("repair_shards", Repair, COPY_LIFETIME_MS),
             Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
             Self::LinkReport { .. } => ("link_report", Control, LIFETIME_MS),
             Self::LinkReportAck(_) => ("link_report_ack", Control, ROUND_LIFETIME_MS),
@@ -168,7 +187,7 @@ impl MessageLimits for AggregationMessage {
             // aggregator, and one for all others, beyond which the bundle is fetched.
             Self::BundleNotice(..) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Hashed once. Without a notice, it is kept for 2 s in the sender's equal share of memory.
-            Self::Shard(_) => (MAX_SHARD_BYTES, Linear),
+            Self::Shard(_) | Self::RepairShards { .. } => (MAX_SHARD_BYTES, Linear),
             // One per sender, round and epoch. An invalid share costs a bisection, and bans its sender.
             Self::Endorse { .. } => (0, Paced),
             // One per sender and round. A checked signature excludes its payer, or bans the sender.
@@ -177,16 +196,17 @@ impl MessageLimits for AggregationMessage {
             Self::Reduce { .. } => (list_bytes, Paced),
             // One is kept per sender and round.
             Self::Defer { .. } => (0, Linear),
-            Self::FetchBundle(_) => (0, Paced),
-            // Five signatures per second and sender are checked. A valid one counts as a `BundleNotice`.
+            // One answer per sender and bundle. A bundle is split into shards once.
+            Self::FetchBundle(_) | Self::FetchShards { .. } => (0, Paced),
+            // Ten signatures per second and sender are checked. A valid one counts as a `BundleNotice`.
             Self::RelayedNotice(_) => (0, Paced),
             // An answer is as long as its request.
             Self::Echo(_) | Self::EchoReply(_) => (0, Linear),
             // Each replaces the sender's previous one.
             Self::LinkReport { .. } => (list_bytes, Linear),
             Self::LinkReportAck(_) | Self::Collectors(_) | Self::Queued { .. } => (0, Linear),
-            // Affects only the sender's own relays.
-            Self::MissingShards { .. } => (0, Linear),
+            // Affects only what the sender gets.
+            Self::MissingShards { .. } | Self::FetchNotice(_) => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

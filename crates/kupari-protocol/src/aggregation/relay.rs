@@ -1,10 +1,10 @@
 //! Sends a large bundle through relays, so that no uplink carries a copy for every member.
 //!
-//! The aggregator compacts the bundle and splits it into erasure-coded shards. It sends everybody a
-//! small notice, and each relay its shards to forward to a group of members near it. A member
-//! restores the bundle from the first shards that arrive, so it never waits for a slow or withholding
-//! relay while enough others forward. If too few do, it repairs the bundle from its peers, and the
-//! aggregator gives it other relays.
+//! The aggregator compacts the bundle and splits it into erasure-coded shards. It sends each relay a
+//! signed notice and its shards, to forward to a group of members near it. A member restores the bundle
+//! from the first shards that arrive, so it never waits for a slow or withholding relay while enough
+//! others forward. Most parity is held in `reserves`. If that is too little, a member fetches the
+//! missing shards from its peers, and the aggregator gives it other relays.
 //!
 //! # Why a relay can only delay
 //!
@@ -17,12 +17,16 @@
 mod announced;
 mod burst;
 mod byte_rate;
+mod early_certificates;
 mod early_shards;
 mod groups;
+mod losses;
 mod notices;
 mod plan;
+mod reserves;
 mod routes;
 mod sending;
+mod served;
 mod shards;
 mod tasks;
 
@@ -35,15 +39,19 @@ use kupari_types::{AccountId, Certificate, Digest, MemberSet, RateLimit};
 use self::announced::{Announced, RepairHints};
 use self::burst::BurstMeter;
 use self::byte_rate::ByteRate;
+use self::early_certificates::EarlyCertificates;
 use self::early_shards::EarlyShards;
-use self::groups::Group;
+use self::losses::LossMeter;
 use self::notices::NoticeFilter;
+use self::plan::Plan;
+use self::reserves::Reserve;
 use self::routes::Routes;
 pub use self::routes::rank_relays;
+use self::served::ServedBundles;
 use self::shards::{ReceivedShard, ShardCollector};
-use self::tasks::{ForwardingLimits, forward_task, verify_task};
+use self::tasks::{ForwardingLimits, verify_task};
 use super::ranking::Ranking;
-use crate::chain::fetch_queue::FetchQueue;
+use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{
@@ -58,10 +66,11 @@ use crate::step::invalid::InvalidData;
 const MAX_AWAITED_COUNT: usize = 32;
 /// The same for another aggregator. Also the memory for any one, in bundles of the largest size.
 const MIN_AWAITED_COUNT: usize = 3;
-/// An aggregator has up to eight bundles in flight, and a request may follow the certificate.
-const MAX_SERVED_COUNT: usize = 16;
-/// A member that misses more bundles is probably congested, and copies would only add to that.
-const FETCH_LIMIT: RateLimit = RateLimit::new(3, 8);
+/// In thousandths of a bundle. A fetch that completes its bundle is refunded. A member that makes more of
+/// the others is probably congested, and the answers would only add to that.
+const FETCH_LIMIT: RateLimit = RateLimit::new(3_000, 8_000);
+/// For how long after it has decoded a bundle a member takes the shards of the next ones to be only late.
+const LATE_SHARD_TIMEOUT_MS: u64 = 1_500;
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
@@ -73,30 +82,26 @@ const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
 /// All unexpected aggregators together get this fraction of one expected aggregator's rate.
 const UNEXPECTED_WORK_DIVISOR: u64 = 8;
 
-/// A bundle that this member sends on request, at most once to each peer.
-struct Served {
-    digest: Digest,
-    bundle: Arc<Bundle>,
-    byte_count: usize,
-    requesters: MemberSet,
-    /// Empty unless this member is the aggregator.
-    groups: Arc<[Group]>,
-    until_ms: u64,
-}
-
 #[derive(Default)]
 pub(crate) struct Relay {
     /// Oldest first.
     awaited: Vec<Announced>,
-    served: VecDeque<Served>,
+    served: ServedBundles,
+    reserves: Vec<Reserve>,
+    loss_meter: LossMeter,
+    early_certificates: EarlyCertificates,
     early_shards: EarlyShards,
     notice_filter: NoticeFilter,
     /// The sequence number of this member's latest notice.
-    sequence: Option<u64>,
-    /// The peer whose copy of a bundle last arrived before the shards, and until when it is asked again.
+    sequence: u64,
+    /// The members that get this member's notices directly, and until when.
+    notice_subscribers: BTreeMap<AccountId, u64>,
+    /// The peer whose answer last completed a bundle, and until when it is asked again.
     useful_source: Option<(AccountId, u64)>,
-    /// When the last bundle of an expected aggregator was decoded.
+    /// When a relay's shard last completed a bundle of an expected aggregator.
     decoded_ms: u64,
+    /// Until then, a notice of an expected aggregator has arrived lately.
+    announced_until_ms: u64,
     routes: Routes,
     pub shard_rate: ByteRate,
     pub burst_meter: BurstMeter,
@@ -104,7 +109,7 @@ pub(crate) struct Relay {
     recent_signers: VecDeque<MemberSet>,
     /// In bytes, by expected aggregator. The others share one.
     work_limits: BTreeMap<Option<AccountId>, RateLimit>,
-    /// In attempts, with the same keys.
+    /// With the same keys.
     fetch_limits: BTreeMap<Option<AccountId>, RateLimit>,
     forwarding_limits: ForwardingLimits,
     /// By payer: the highest batch that has repaid an aggregator's forwarding.
@@ -113,7 +118,7 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub fn find_served(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
-        self.served.iter().find(|served| served.digest == *digest).map(|served| &served.bundle)
+        self.served.find(digest).map(|served| &served.bundle)
     }
 
     pub fn note_signers(&mut self, signers: &MemberSet) {
@@ -136,42 +141,42 @@ impl Relay {
         bundles: Vec<Arc<Bundle>>,
     ) {
         for bundle in bundles {
-            if self.send_shards(step, ranking, &bundle).is_none() {
-                self.send_copies(step, &ranking.topology, bundle);
+            if self.send_shards(step, pacemaker, ranking, &bundle).is_none() {
+                self.send_copies(step, ranking, bundle);
             }
         }
+        self.send_reminders(step);
+        self.loss_meter.advance(step.now_ms());
+        let is_lossy = self.loss_meter.is_lossy;
+        self.reserves.retain_mut(|reserve| reserve.advance(step, is_lossy));
+        self.early_certificates.advance(step, fetch_queue, is_lossy);
         self.useful_source.take_if(|&mut (_, until_ms)| until_ms <= step.now_ms());
         let useful_source = self.useful_source.map(|(source, _)| source);
-        let decoded_ms = self.decoded_ms;
+        let (decoded_ms, mut repairing) = (self.decoded_ms, MemberSet::default());
+        self.awaited.sort_by_key(|awaited| awaited.notice.sequence);
         self.awaited.retain_mut(|awaited| {
+            let aggregator = awaited.aggregator;
             let fetch_limit = self
                 .fetch_limits
-                .entry(awaited.is_expected.then_some(awaited.aggregator))
+                .entry(awaited.is_expected.then_some(aggregator))
                 .or_insert(FETCH_LIMIT);
-            let hints = RepairHints { fetch_limit, decoded_ms, useful_source };
-            step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
-                && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, hints)
+            let awaits_predecessor =
+                repairing.contains(aggregator) || self.early_certificates.contains(aggregator);
+            let hints = RepairHints {
+                fetch_limit,
+                decoded_ms,
+                useful_source,
+                awaits_predecessor,
+                is_lossy,
+            };
+            let is_kept = step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
+                && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, hints);
+            if is_kept && awaited.is_collecting() && awaited.expects_shards(step, decoded_ms) {
+                repairing.insert(aggregator);
+            }
+            is_kept
         });
-        self.served.retain(|served| step.now_ms() < served.until_ms);
-    }
-
-    fn serve_bundle(
-        &mut self,
-        step: &Step,
-        digest: Digest,
-        bundle: Arc<Bundle>,
-        groups: Arc<[Group]>,
-    ) {
-        self.served.retain(|served| served.digest != digest);
-        while self.served.len() == MAX_SERVED_COUNT
-            || self.served.iter().map(|served| served.byte_count).sum::<usize>()
-                > MIN_AWAITED_COUNT * MAX_BUNDLE_BYTES
-        {
-            self.served.pop_front();
-        }
-        let until_ms = step.now_ms() + BUNDLE_LIFETIME_MS;
-        let (requesters, byte_count) = (MemberSet::default(), bundle.estimate_size());
-        self.served.push_back(Served { digest, bundle, byte_count, requesters, groups, until_ms });
+        self.served.remove_expired(step.now_ms());
     }
 
     /// Notes that a copy from `source` has replaced the shards of a bundle by another aggregator.
@@ -180,7 +185,10 @@ impl Relay {
     }
 
     /// Credits `aggregator` with the batches of its certified `bundle` that no earlier one had.
-    pub fn note_certified(&mut self, aggregator: AccountId, bundle: &Bundle) {
+    pub fn note_certified(&mut self, aggregator: AccountId, bundle: &Arc<Bundle>) {
+        for served in self.served.iter_own().filter(|served| Arc::ptr_eq(&served.bundle, bundle)) {
+            served.reminder_ms = None;
+        }
         let mut batches = bundle.batches.clone();
         batches.retain(|batch| {
             let (header, indexes) = (batch.header(), &mut self.credited_indexes);
@@ -190,10 +198,14 @@ impl Relay {
         self.forwarding_limits.repay_bytes(aggregator, Bundle { batches }.estimate_size());
     }
 
-    /// Returns the bundle to send to `from`, unless it has asked before.
-    pub fn handle_fetch(&mut self, from: AccountId, digest: &Digest) -> Option<Arc<Bundle>> {
-        let served = self.served.iter_mut().find(|served| served.digest == *digest)?;
-        served.requesters.insert(from).then(|| served.bundle.clone())
+    /// Returns the answer to a request for the shards in `mask` or, without one, for a copy.
+    pub fn handle_fetch(
+        &mut self,
+        from: AccountId,
+        digest: &Digest,
+        mask: Option<u64>,
+    ) -> Option<AggregationMessage> {
+        self.served.answer_fetch(from, digest, mask)
     }
 
     /// An empty `mask` says that the shards were only late.
@@ -206,7 +218,7 @@ impl Relay {
     ) {
         if mask == 0 {
             self.routes.withdraw_complaints(from);
-        } else if let Some(served) = self.served.iter().find(|served| served.digest == *digest) {
+        } else if let Some(served) = self.served.find(digest) {
             self.routes.handle_complaint(now_ms, &served.groups, from, mask);
         }
     }
@@ -226,27 +238,37 @@ impl Relay {
         let task_shards = task.as_deref().map(verify_shards).transpose()?.unwrap_or_default();
         let is_expected = ranking.is_expected(step, aggregator);
         let limit_key = is_expected.then_some(aggregator);
-        let is_new = self.notice_filter.admit_direct(aggregator, notice.sequence);
+        let is_new =
+            self.notice_filter.admit_notice(ranking.get_time_ms(step), aggregator, &notice);
         let is_admitted = (is_new || task.is_some())
             && self.admit_work(step, limit_key, &notice.layout, task.as_deref());
         let is_selected = aggregator == ranking.select_aggregator(step);
-        if let Some(task) = task.as_deref().filter(|_| is_admitted)
-            && self.forwarding_limits.admit_task(step.now_ms(), limit_key, is_selected, task)
+        if let Some(task) = task.filter(|_| is_admitted)
+            && self.forwarding_limits.admit_task(step.now_ms(), limit_key, is_selected, &task)
+            && let Some(mut reserve) =
+                Reserve::start_task(step, &ranking.topology, aggregator, &notice, *task)
         {
-            forward_task(step, aggregator, &notice, task);
+            self.early_shards.iter_current(step.now_ms()).for_each(|it| reserve.note_shard(it));
+            self.reserves.push(reserve);
         }
         if is_new {
-            let collector = is_admitted.then_some(collector);
-            self.await_bundle(
-                step.now_ms(),
-                Announced::new(step, pacemaker, aggregator, is_expected, notice, collector),
+            let (collector, topology) = (is_admitted.then_some(collector), &ranking.topology);
+            let announced = Announced::new(
+                step,
+                pacemaker,
+                topology,
+                aggregator,
+                is_expected,
+                notice,
+                collector,
             );
+            self.await_bundle(step, announced);
         }
         task_shards.iter().for_each(|shard| self.add_shard(step, shard));
         Ok(())
     }
 
-    /// Takes a notice that `relay` has forwarded. Nobody is blamed for an invalid one.
+    /// Takes a notice that `relay` has forwarded, and returns whether it is new. Nobody is blamed for an invalid one.
     pub fn handle_relayed_notice(
         &mut self,
         step: &Step,
@@ -254,34 +276,49 @@ impl Relay {
         ranking: &Ranking,
         relay: AccountId,
         signed: &SignedNotice,
-    ) {
-        let (SignedNotice { aggregator, notice, .. }, now_ms) = (signed, step.now_ms());
-        if let Some(collector) = ShardCollector::new(&notice.layout)
-            && self.notice_filter.admit_relayed(now_ms, &step.membership, relay, signed)
-            && !step.peers.is_banned(*aggregator, now_ms)
-        {
-            let is_expected = ranking.is_expected(step, *aggregator);
-            let limit_key = is_expected.then_some(*aggregator);
+    ) -> bool {
+        let (aggregator, notice, now_ms) = (signed.aggregator, &signed.notice, step.now_ms());
+        let Some(collector) = ShardCollector::new(&notice.layout) else { return false };
+        let times_ms = [now_ms, ranking.get_time_ms(step)];
+        let is_new = aggregator != step.member
+            && self.notice_filter.admit_relayed(times_ms, &step.membership, relay, signed)
+            && !step.peers.is_banned(aggregator, now_ms);
+        if is_new {
+            let is_expected = ranking.is_expected(step, aggregator);
+            let limit_key = is_expected.then_some(aggregator);
             let collector =
                 self.admit_work(step, limit_key, &notice.layout, None).then_some(collector);
-            let notice = Arc::new(notice.clone());
-            self.await_bundle(
-                now_ms,
-                Announced::new(step, pacemaker, *aggregator, is_expected, notice, collector),
+            let (notice, topology) = (Arc::new(notice.clone()), &ranking.topology);
+            let announced = Announced::new(
+                step,
+                pacemaker,
+                topology,
+                aggregator,
+                is_expected,
+                notice,
+                collector,
             );
+            self.await_bundle(step, announced);
         }
+        is_new
     }
 
     /// Adds `announced`, in place of an equal notice and of its aggregator's oldest ones.
-    fn await_bundle(&mut self, now_ms: u64, mut announced: Announced) {
+    fn await_bundle(&mut self, step: &Step, mut announced: Announced) {
+        let now_ms = step.now_ms();
+        announced.certificate =
+            self.early_certificates.take(announced.aggregator, &announced.notice.root);
         let is_decoded =
             self.early_shards.iter_current(now_ms).any(|shard| announced.add_shard(shard));
         if announced.is_expected {
-            let ShardLayout { payload_bytes, data_count, total_count, .. } =
-                announced.notice.layout;
+            let payload_bytes = announced.notice.layout.payload_bytes;
+            let plan = Plan::new(step.membership.registry.account_count(), payload_bytes as usize);
             let byte_count =
-                u64::from(payload_bytes) * u64::from(total_count) / u64::from(data_count);
+                u64::from(payload_bytes) * u64::from(plan.eager_count) / u64::from(plan.data_count);
             self.shard_rate.add_bytes(now_ms, byte_count);
+            self.announced_until_ms = now_ms + LATE_SHARD_TIMEOUT_MS;
+            self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout);
+            self.early_shards.iter_current(now_ms).for_each(|it| self.loss_meter.note_shard(it));
             if is_decoded {
                 self.decoded_ms = now_ms;
             }
@@ -334,6 +371,7 @@ impl Relay {
     pub fn handle_shard(&mut self, step: &mut Step, from: AccountId, shard: Shard) {
         let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
         self.add_shard(step, &shard);
+        self.reserves.iter_mut().for_each(|reserve| reserve.note_shard(&shard));
         self.early_shards.insert(
             step.now_ms(),
             step.membership.registry.account_count(),
@@ -343,7 +381,21 @@ impl Relay {
         );
     }
 
+    /// Takes shards that `from` may have been asked for.
+    pub fn handle_repair_shards(&mut self, now_ms: u64, from: AccountId, shards: Vec<Shard>) {
+        for shard in shards.into_iter().map(ReceivedShard::from) {
+            for announced in &mut self.awaited {
+                if announced.add_shard(&shard) && announced.is_expected {
+                    self.useful_source = Some((from, now_ms + BUNDLE_LIFETIME_MS));
+                    let limit = self.fetch_limits.entry(Some(announced.aggregator));
+                    limit.and_modify(|limit| limit.refund_units(announced.fetched_per_mille));
+                }
+            }
+        }
+    }
+
     fn add_shard(&mut self, step: &mut Step, shard: &ReceivedShard) {
+        self.loss_meter.note_shard(shard);
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
             if announced.add_shard(shard) && announced.is_expected {
@@ -379,6 +431,23 @@ impl Relay {
         true
     }
 
+    /// Takes a `certificate` for which the member has neither a bundle nor a notice.
+    pub fn handle_unannounced_certificate(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        aggregator: AccountId,
+        certificate: &Arc<Certificate>,
+        time_ms: u64,
+    ) {
+        if step.now_ms() >= self.announced_until_ms
+            || !self.early_certificates.insert(step.now_ms(), aggregator, certificate, time_ms)
+        {
+            step.send(aggregator, AggregationMessage::FetchNotice(certificate.root));
+            fetch_queue.push(aggregator, FetchReason::Unknown);
+        }
+    }
+
     /// Takes a copy from anybody, and returns the notices that it matches.
     pub fn handle_copy(&mut self, step: &Step, bundle: &Arc<Bundle>) -> Vec<Announced> {
         if self.awaited.is_empty() || bundle.estimate_size() > MAX_BUNDLE_BYTES {
@@ -391,7 +460,7 @@ impl Relay {
             .collect();
         if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
             tracing::trace!(duration_ms = step.now_ms() - announced.notice_ms, "received a bundle");
-            self.serve_bundle(step, digest, bundle.clone(), Arc::default());
+            self.served.insert(step.now_ms(), announced.notice.clone(), bundle.clone());
         }
         matches
     }
@@ -425,7 +494,9 @@ mod tests {
         let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
         assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
         let ranking = Ranking::new(&network.membership);
-        Relay::default().send_shards(&mut step, &ranking, &bundle).expect("enough relays");
+        Relay::default()
+            .send_shards(&mut step, pacemaker, &ranking, &bundle)
+            .expect("enough relays");
         let notice = step.effects.iter().find_map(|effect| match effect {
             Effect::SendPeer {
                 message: PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)),

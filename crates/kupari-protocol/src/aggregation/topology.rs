@@ -103,6 +103,14 @@ impl Topology {
         self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
     }
 
+    /// Returns the round trip within which this member has `peer_count` peers, or 0 if fewer are measured.
+    pub fn get_nth_distance_ms(&self, peer_count: usize) -> u32 {
+        let mut measured = self.distances.clone();
+        measured.retain(|distance| distance.as_ms() > 0);
+        let index = peer_count.checked_sub(1).filter(|&index| index < measured.len());
+        index.map_or(0, |index| measured.select_nth_unstable(index).1.as_ms())
+    }
+
     /// Starts a new period of minimum round trips if one is due, so that a longer route is learned.
     pub fn expire_base_round_trips(&mut self, now_ms: u64) {
         if now_ms >= self.period_end_ms {

@@ -169,8 +169,11 @@ impl Leader {
                     self.payer.submitter.handle_aggregator_progress(step.now_ms(), from);
                 }
                 match self.aggregation.handle_message(step, &mut self.chain, from, message)? {
-                    Some(AggregationEvent::BundleRequested(bundle)) => {
-                        self.jobs.push(from, Job::SendBundle(bundle))
+                    Some(AggregationEvent::BundleRequested(answer)) => {
+                        self.jobs.push(from, Job::SendBundle(answer))
+                    }
+                    Some(AggregationEvent::Announced(aggregator)) => {
+                        self.payer.submitter.handle_aggregator_progress(step.now_ms(), aggregator)
                     }
                     Some(AggregationEvent::BundleCopy(bundle)) => {
                         let is_useful = self.handle_relayed_bundle(&bundle);

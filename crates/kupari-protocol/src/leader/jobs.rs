@@ -4,7 +4,6 @@ mod meter;
 mod runner;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, FairShare, MAX_LOCKED_HEADERS, ShareLimits, Usage};
@@ -13,14 +12,15 @@ use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::update::PendingUpdate;
 use crate::feed::handler::FeedJob;
 use crate::history::forgotten::get_certified_index;
-use crate::message::{Bundle, Direction, MAX_PEER_MESSAGE_BYTES};
+use crate::message::{AggregationMessage, Direction, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::handler::PaymentsJob;
 
 pub(super) enum Job {
     CatchUp(CatchUpJob),
     Feed(FeedJob),
     Payments(PaymentsJob),
-    SendBundle(Arc<Bundle>),
+    /// A copy of a bundle, or of some of its shards.
+    SendBundle(AggregationMessage),
 }
 
 /// The share of one step of the leader that each kind of job takes, out of this total.

@@ -105,6 +105,8 @@ impl<R: Rng> Corrupter<'_, R> {
                     | PeerMessage::Aggregation(AggregationMessage::BundleNotice(..))
                     | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_))
                     | PeerMessage::Aggregation(AggregationMessage::Shard(_))
+                    | PeerMessage::Aggregation(AggregationMessage::RelayedNotice(_))
+                    | PeerMessage::Aggregation(AggregationMessage::RepairShards { .. })
                     | PeerMessage::Aggregation(AggregationMessage::Certificate { .. })
             );
             let mut is_dropped = false;
@@ -137,6 +139,8 @@ impl<R: Rng> Corrupter<'_, R> {
                         shard.bytes = bytes.into();
                     }
                     PeerMessage::Aggregation(AggregationMessage::Shard(_))
+                    | PeerMessage::Aggregation(AggregationMessage::RelayedNotice(_))
+                    | PeerMessage::Aggregation(AggregationMessage::RepairShards { .. })
                     | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => {
                         is_dropped = true
                     }
@@ -173,7 +177,7 @@ impl<R: Rng> Corrupter<'_, R> {
     fn is_withheld(&self, behavior: Behavior, message: &PeerMessage) -> bool {
         use AggregationMessage::{
             Bundle, BundleNotice, CollectedCertificate, Collectors, Endorse, Reduce, RelayedBundle,
-            Shard, Submit,
+            RelayedNotice, RepairShards, Shard, Submit,
         };
         use Behavior::{
             DelayCertificates, HideParents, LockAtHalf, ServeMinority, WithholdService,
@@ -193,7 +197,12 @@ impl<R: Rng> Corrupter<'_, R> {
             && match (behavior, aggregation) {
                 (
                     WithholdService,
-                    Endorse { .. } | Shard(_) | RelayedBundle(_) | CollectedCertificate { .. },
+                    Endorse { .. }
+                    | Shard(_)
+                    | RelayedNotice(_)
+                    | RepairShards { .. }
+                    | RelayedBundle(_)
+                    | CollectedCertificate { .. },
                 ) => true,
                 // An honest collector would publish the certificate.
                 (DelayCertificates | ServeMinority | LockAtHalf | HideParents, Collectors(_)) => {

@@ -104,7 +104,11 @@ fn member_whose_near_peers_all_lie_and_withhold_keeps_paying_and_receiving() {
             PeerMessage::Aggregation(AggregationMessage::Shard(_)) => {
                 Some(PeerMessage::Chain(ChainMessage::Announce(vec![(AccountId(0), u64::MAX)])))
             }
-            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => None,
+            PeerMessage::Aggregation(
+                AggregationMessage::RelayedBundle(_)
+                | AggregationMessage::RelayedNotice(_)
+                | AggregationMessage::RepairShards { .. },
+            ) => None,
             PeerMessage::CatchUp(CatchUpMessage::CutReply(_)) => (!is_silent)
                 .then(|| PeerMessage::CatchUp(CatchUpMessage::CutReply(CutUpdate::default()))),
             PeerMessage::Aggregation(AggregationMessage::LinkReport { mut report, nonce }) => {

@@ -4,6 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use kupari_protocol::message::AggregationMessage::{
+    FetchBundle, FetchShards, RelayedBundle, RepairShards,
+};
 use kupari_protocol::message::{
     AggregationMessage, Bundle, BundleNotice, CatchUpMessage, ShardLayout,
 };
@@ -18,6 +21,7 @@ const MEMBER_COUNT: usize = 16;
 /// Of a bundle at that member count.
 const DATA_COUNT: usize = 3;
 const TOTAL_COUNT: usize = 6;
+const GROUP_COUNT: usize = 2;
 
 /// Starts a network that relays every bundle, and whose aggregator never changes.
 fn start_relaying_network(byzantine_count: usize) -> Outcome<Simulation> {
@@ -30,11 +34,12 @@ fn start_relaying_network(byzantine_count: usize) -> Outcome<Simulation> {
 /// Relays forward only the last `forwarded_count` shards. Only the aggregator answers fetches.
 #[test]
 fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
+    let unserved_count = MEMBER_COUNT - 1 - GROUP_COUNT * (TOTAL_COUNT - (DATA_COUNT - 1));
     for (forwarded_count, expected_counts) in [
         (TOTAL_COUNT, 0..=0),
         (DATA_COUNT, 0..=0),
         // A relay also has the shard that it drops.
-        (DATA_COUNT - 1, MEMBER_COUNT - 1 - TOTAL_COUNT..=MEMBER_COUNT - 2),
+        (DATA_COUNT - 1, unserved_count..=unserved_count),
         (0, MEMBER_COUNT - 1..=MEMBER_COUNT - 1),
     ] {
         let mut simulation = start_relaying_network(0)?;
@@ -45,13 +50,13 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
                 aggregator = Some(from);
                 true
             }
-            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_))
+            PeerMessage::Aggregation(RelayedBundle(_) | RepairShards { .. })
                 if aggregator == Some(from) =>
             {
                 count.update(|count| count + 1);
                 true
             }
-            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => false,
+            PeerMessage::Aggregation(RelayedBundle(_) | RepairShards { .. }) => false,
             PeerMessage::Aggregation(AggregationMessage::Shard(shard)) => {
                 usize::from(shard.proof.leaf_index) >= TOTAL_COUNT - forwarded_count
             }
@@ -61,6 +66,7 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
             _ => true,
         });
         simulation.pay_and_wait(AccountId(1), AccountId(2))?;
+        simulation.run_for(500)?;
         let copy_count = copy_count.get();
         assert!(expected_counts.contains(&copy_count), "{copy_count} of {expected_counts:?}");
         simulation.finish()?;
@@ -77,7 +83,7 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
         if matches!(message, PeerMessage::Aggregation(AggregationMessage::BundleNotice(..))) {
             aggregator = Some(from);
         }
-        if matches!(message, PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)))
+        if matches!(message, PeerMessage::Aggregation(RelayedBundle(_) | RepairShards { .. }))
             || matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) if !update.batches.is_empty())
         {
             observed_sources.borrow_mut().push(if aggregator == Some(from) {
@@ -94,24 +100,39 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
 }
 
 #[test]
-fn members_whose_links_lose_the_notices_endorse_without_a_fetch() -> Outcome {
+fn members_without_a_direct_notice_endorse_from_the_eager_shards_without_a_fetch() -> Outcome {
     let mut simulation = start_relaying_network(0)?;
     simulation.pay_and_wait(AccountId(1), AccountId(2))?;
-    let lost_count = Rc::new(Cell::new(0));
-    let count = lost_count.clone();
+    let highest_index = Rc::new(Cell::new(0));
+    let index = highest_index.clone();
     simulation.set_filter(move |from, _, message| match message {
         PeerMessage::Aggregation(AggregationMessage::BundleNotice(_, None)) => {
-            count.update(|count| count + 1);
-            false
+            panic!("member {from} sent a notice without a task")
         }
-        PeerMessage::Aggregation(AggregationMessage::FetchBundle(_)) => {
+        PeerMessage::Aggregation(FetchBundle(_) | FetchShards { .. }) => {
             panic!("member {from} fetched a bundle")
+        }
+        PeerMessage::Aggregation(AggregationMessage::Shard(shard)) => {
+            index.update(|index| index.max(shard.proof.leaf_index.into()));
+            true
         }
         _ => true,
     });
     simulation.pay_and_wait(AccountId(1), AccountId(2))?;
-    // The relays and the aggregator alone are no quorum, and a second bundle would lose more notices.
-    assert_eq!(lost_count.get(), MEMBER_COUNT - 1 - TOTAL_COUNT);
+    simulation.run_for(500)?;
+    assert_eq!(highest_index.get(), DATA_COUNT);
+    simulation.set_filter(|_, _, _| true);
+    simulation.finish()
+}
+
+#[test]
+fn bundle_is_certified_although_no_relay_forwards_a_shard_or_a_notice() -> Outcome {
+    let mut simulation = start_relaying_network(0)?;
+    simulation.set_filter(|_, _, message| {
+        use AggregationMessage::{Bundle, RelayedNotice, Shard};
+        !matches!(message, PeerMessage::Aggregation(Shard(_) | RelayedNotice(_) | Bundle(_)))
+    });
+    simulation.pay_and_wait(AccountId(1), AccountId(2))?;
     simulation.set_filter(|_, _, _| true);
     simulation.finish()
 }
@@ -167,7 +188,7 @@ fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() ->
             count
                 + usize::from(matches!(
                     message,
-                    PeerMessage::Aggregation(AggregationMessage::FetchBundle(_))
+                    PeerMessage::Aggregation(FetchBundle(_) | FetchShards { .. })
                 ))
         });
         true

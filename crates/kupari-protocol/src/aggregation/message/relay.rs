@@ -9,7 +9,10 @@ use kupari_types::{AccountId, Digest, Domain, MemberSet, Membership, MerkleProof
 /// The largest [`Shard::bytes`].
 pub(crate) const MAX_SHARD_BYTES: usize = 2 * crate::message::MAX_BUNDLE_BYTES;
 
-/// What an aggregator sends to every member instead of a large bundle.
+/// Bounds the work of decoding, which grows with the cube of the count.
+pub(crate) const MAX_SHARD_COUNT: u8 = 64;
+
+/// What every member gets instead of a large bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BundleNotice {
     /// The root that a certificate will name.
@@ -18,7 +21,7 @@ pub struct BundleNotice {
     pub digest: Digest,
     /// The shards of the compact bundle.
     pub layout: ShardLayout,
-    /// Counts the notices of the aggregator's leader, from a random start.
+    /// The aggregator's estimate of the ledger's time, raised above that of its previous notice.
     pub sequence: u64,
 }
 
@@ -72,6 +75,6 @@ pub struct RelayTask {
     pub shards: Vec<Shard>,
     /// The members to forward them to.
     pub recipients: MemberSet,
-    /// If set, the relay also forwards the notice, with this signature.
+    /// The aggregator's signature, with which the relay forwards the notice.
     pub signature: Option<Signature>,
 }

@@ -3,11 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kupari_types::encoding::{decode, encode};
-use kupari_types::{AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS, RateLimit};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::encoding::{decode, decode_varint, encode, encode_varint};
+use kupari_types::{
+    AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS, MemberSet, RateLimit,
+};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::LATE_SHARD_TIMEOUT_MS;
+use super::reserves::{MAX_RESERVE_DELAY_FACTOR, SLOW_LINK_BYTES_PER_MS, estimate_forwarding_ms};
 use super::shards::{ReceivedShard, ShardCollector};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
 use crate::aggregation::topology::Topology;
@@ -19,22 +24,31 @@ use crate::message::{AggregationMessage, Bundle, BundleNotice};
 use crate::step::Step;
 
 const MIN_ROUND_MS: u64 = 25;
-/// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
-/// by every member occupies its uplink for many times as long.
-const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
-/// The propagation delay of two such links.
+/// The propagation delay of two slow links. The aggregator is asked only once such links would have
+/// delivered, because a fetch by every member occupies its uplink for many times as long.
 const SLOW_PATH_DELAY_MS: u64 = 100;
 /// The aggregator and a relay together send about this many times the payload, at 300 members.
 const PATH_COPY_COUNT: u64 = 18;
-/// The number of attempts to fetch a copy of an uncertified bundle.
+/// The number of attempts to fetch what a bundle lacks.
 const FETCH_ATTEMPT_COUNT: u32 = 4;
 /// Of a neighborhood that lacks a bundle, this many members send an early attempt further.
 const FAR_FETCH_COUNT: usize = 2;
+/// A third of the peers may not answer.
+const LOSSY_FAR_SOURCE_COUNT: usize = 3;
 /// For how long one bundle keeps asking for a later cut. Under load the next one takes over.
 const CLAIM_DURATION_MS: u64 = 2_000;
+/// For how long a member waits for a bundle's shards before it asks for a cut: while none arrive, and at most.
+const MIN_SHARD_WAIT_MS: u64 = 600;
+const MAX_SHARD_WAIT_MS: u64 = 3_000;
 
-/// Each batch's index, and the fields that do not follow from the payer's previous batch.
-type CompactBundle = Vec<(u64, CompactBatch)>;
+/// A batch's index, and the fields that do not follow from the payer's previous batch.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct IndexedBatch(
+    #[borsh(serialize_with = "encode_varint", deserialize_with = "decode_varint")] u64,
+    CompactBatch,
+);
+
+type CompactBundle = Vec<IndexedBatch>;
 
 enum Progress {
     Collecting(ShardCollector),
@@ -52,8 +66,12 @@ pub(super) struct RepairHints<'a> {
     pub fetch_limit: &'a mut RateLimit,
     /// When the member last decoded an expected aggregator's bundle.
     pub decoded_ms: u64,
-    /// The peer whose copy of a bundle last arrived before the shards.
+    /// The peer whose answer last completed a bundle.
     pub useful_source: Option<AccountId>,
+    /// Whether the shards of an earlier bundle of the same aggregator are still expected.
+    pub awaits_predecessor: bool,
+    /// Whether relays have lately withheld shards.
+    pub is_lossy: bool,
 }
 
 /// A bundle whose notice has arrived.
@@ -66,7 +84,10 @@ pub(crate) struct Announced {
     progress: Progress,
     pub(super) is_expected: bool,
     fetch_count: u32,
+    /// What the attempts have been charged.
+    pub(super) fetched_per_mille: u64,
     next_fetch_ms: u64,
+    forwarding_ms: u64,
     /// When the bundle next asks for a later cut, and when it stops.
     claim_times_ms: Option<Range<u64>>,
     /// When the aggregator is told which shards are missing. `None` afterwards.
@@ -78,8 +99,10 @@ pub(crate) struct Announced {
 
 /// Returns the bytes from which the shards of `bundle` are made.
 pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
-    let batches =
-        bundle.batches.iter().map(|batch| (batch.header().index, CompactBatch::new(batch)));
+    let batches = bundle
+        .batches
+        .iter()
+        .map(|batch| IndexedBatch(batch.header().index, CompactBatch::new(batch)));
     encode(&batches.collect::<CompactBundle>())
 }
 
@@ -99,7 +122,7 @@ fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(Accou
 /// Restores `batches`, whose predecessors the member must have. A wrong result matches no notice.
 fn expand_bundle(step: &Step, recent: &RecentBatches, batches: &CompactBundle) -> Option<Bundle> {
     let (state, mut expanded) = (step.state(), Vec::<Arc<Batch>>::with_capacity(batches.len()));
-    for (index, batch) in batches {
+    for IndexedBatch(index, batch) in batches {
         let (payer, cut) = (batch.payer(), state.cut());
         let Some(depth) = index.saturating_sub(cut.get_index(payer)).checked_sub(1) else {
             // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
@@ -149,12 +172,14 @@ impl Announced {
     pub(super) fn new(
         step: &Step,
         pacemaker: &Pacemaker,
+        topology: &Topology,
         aggregator: AccountId,
         is_expected: bool,
         notice: Arc<BundleNotice>,
         collector: Option<ShardCollector>,
     ) -> Self {
         let notice_ms = step.now_ms();
+        let forwarding_ms = estimate_forwarding_ms(step, topology, &notice.layout);
         Self {
             aggregator,
             notice_ms,
@@ -162,13 +187,27 @@ impl Announced {
             progress: collector.map_or(Progress::Fetching, Progress::Collecting),
             is_expected,
             fetch_count: 0,
-            next_fetch_ms: notice_ms + 2 * get_repair_delay_ms(pacemaker, &notice),
+            fetched_per_mille: 0,
+            forwarding_ms,
+            next_fetch_ms: notice_ms + (MAX_RESERVE_DELAY_FACTOR + 1) * forwarding_ms,
             claim_times_ms: None,
             complaint_ms: Some(notice_ms + pacemaker.get_timeout_ms()),
             has_complained: false,
             deferral_ms: Some(notice_ms + pacemaker.get_deferral_delay_ms()),
             notice,
         }
+    }
+
+    pub(super) fn is_collecting(&self) -> bool {
+        matches!(self.progress, Progress::Collecting(_))
+    }
+
+    /// Returns whether late or fetched shards are still likely to make a cut unnecessary. A cut is five times
+    /// as large, in the member's log too, and would delay the next shards.
+    pub(super) fn expects_shards(&self, step: &mut Step, decoded_ms: u64) -> bool {
+        let end_ms = (decoded_ms + LATE_SHARD_TIMEOUT_MS).min(self.notice_ms + MAX_SHARD_WAIT_MS);
+        let is_flowing = decoded_ms > self.notice_ms;
+        !step.poll_deadline(if is_flowing { end_ms } else { self.notice_ms + MIN_SHARD_WAIT_MS })
     }
 
     /// Returns whether `shard` was the last one that decoding needed.
@@ -212,7 +251,8 @@ impl Announced {
         topology: &Topology,
         hints: RepairHints,
     ) -> bool {
-        let RepairHints { fetch_limit, decoded_ms, useful_source } = hints;
+        let RepairHints { fetch_limit, decoded_ms, useful_source, awaits_predecessor, is_lossy } =
+            hints;
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
             && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
@@ -234,18 +274,47 @@ impl Announced {
                 AggregationMessage::Defer { root: self.notice.root, payers },
             );
         }
-        if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
+        let is_decoded = matches!(self.progress, Progress::Compact { .. });
+        let is_waiting = !pacemaker.is_overloaded()
+            && (self.is_collecting() || is_decoded && awaits_predecessor)
+            && self.expects_shards(step, decoded_ms);
+        if !is_waiting && (is_decoded || self.certificate.is_some()) {
             // Late shards may yet show that the complaint was wrong.
             return self.claim_cut_if_due(step, fetch_queue, pacemaker) || self.has_complained;
         }
-        if self.fetch_count < FETCH_ATTEMPT_COUNT
+        if is_lossy && self.fetch_count == 0 {
+            self.next_fetch_ms = self.notice_ms + 2 * self.forwarding_ms;
+        }
+        if !is_decoded
+            && self.fetch_count < FETCH_ATTEMPT_COUNT
             && !pacemaker.is_overloaded()
             && step.poll_deadline(self.next_fetch_ms.max(fetch_limit.get_ready_ms()))
         {
-            fetch_limit.charge_units(step.now_ms(), 1);
-            self.fetch_copy(step, pacemaker, topology, useful_source);
+            self.fetch_count += 1;
+            tracing::debug!(attempt = self.fetch_count, is_lossy, "fetching a late bundle");
+            let (request, per_mille) = self.create_request();
+            fetch_limit.charge_units(step.now_ms(), per_mille);
+            self.fetched_per_mille += per_mille;
+            for source in self.select_sources(step, topology, useful_source, is_lossy).iter() {
+                step.send(source, request.clone());
+            }
+            self.next_fetch_ms = step.schedule(match self.fetch_count + 1 {
+                FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
+                _ => get_repair_delay_ms(pacemaker, &self.notice),
+            });
         }
         true
+    }
+
+    /// Returns a request for what the bundle lacks, and the thousandths of the bundle that this is.
+    fn create_request(&self) -> (AggregationMessage, u64) {
+        let digest = self.notice.digest;
+        let Progress::Collecting(collector) = &self.progress else {
+            return (AggregationMessage::FetchBundle(digest), 1_000);
+        };
+        let mask = collector.get_needed_mask();
+        let per_mille = 1_000 * mask.count_ones() / u32::from(self.notice.layout.data_count);
+        (AggregationMessage::FetchShards { digest, mask }, per_mille.into())
     }
 
     /// Asks for a cut that has the certified bundle, or the predecessors of the decoded one. Returns
@@ -292,30 +361,27 @@ impl Announced {
 
     /// The quorum may be waiting for this member. The first two attempts go to near peers, except for
     /// a small share. The third goes to a far peer, and only the last to the aggregator. Each
-    /// also asks the `useful_source` of an earlier copy, which answers at most once.
-    fn fetch_copy(
-        &mut self,
+    /// also asks the `useful_source` of an earlier copy, which answers at most once. If relays withhold, the
+    /// whole neighborhood may lack the bundle, so each also asks far peers.
+    fn select_sources(
+        &self,
         step: &mut Step,
-        pacemaker: &Pacemaker,
         topology: &Topology,
         useful_source: Option<AccountId>,
-    ) {
-        self.fetch_count += 1;
-        let sources = topology.list_repair_sources(step.list_reachable_peers());
+        is_lossy: bool,
+    ) -> MemberSet {
+        let mut peers = step.list_reachable_peers();
+        peers.retain(|&peer| peer != self.aggregator);
+        let sources = topology.list_repair_sources(peers);
         let is_far = self.fetch_count == FETCH_ATTEMPT_COUNT - 1
             || step.rng.random_range(0..sources.near.len() + FAR_FETCH_COUNT) < FAR_FETCH_COUNT;
-        let mut peers = if is_far { sources.list_far_peers() } else { sources.near };
-        peers.retain(|&peer| peer != self.aggregator && self.fetch_count < FETCH_ATTEMPT_COUNT);
-        let source = peers.choose(&mut step.rng).copied().unwrap_or(self.aggregator);
-        tracing::debug!(attempt = self.fetch_count, "fetching a late bundle");
-        let useful_source = useful_source.filter(|peer| ![source, self.aggregator].contains(peer));
-        for peer in useful_source.into_iter().chain([source]) {
-            step.send(peer, AggregationMessage::FetchBundle(self.notice.digest));
-        }
-        self.next_fetch_ms = step.schedule(match self.fetch_count + 1 {
-            FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
-            _ => get_repair_delay_ms(pacemaker, &self.notice),
-        });
+        let far_peers = sources.list_far_peers();
+        let peers = if is_far { &far_peers } else { &sources.near };
+        let source = peers.choose(&mut step.rng).filter(|_| self.fetch_count < FETCH_ATTEMPT_COUNT);
+        let source = source.copied().unwrap_or(self.aggregator);
+        let extra_count = if is_lossy { LOSSY_FAR_SOURCE_COUNT } else { 0 };
+        let extra = far_peers.sample(&mut step.rng, extra_count).copied();
+        extra.chain(useful_source.filter(|&peer| peer != self.aggregator)).chain([source]).collect()
     }
 }
 
@@ -337,10 +403,13 @@ mod tests {
         let batch = CompactBatch::new(&network.create_batch(step.state().cut(), payer, &[]));
         // The head has index 0, and no batch with that index is ever retained.
         for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {
-            let (layout, shards) = create_shards(&encode(&vec![(index as u64, &batch)]), 1, 2);
+            let payload = encode(&vec![IndexedBatch(index, batch.clone())]);
+            let (layout, shards) = create_shards(&payload, 1, 2);
             let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
             let notice = Arc::new(BundleNotice { root: digest, digest, layout, sequence: 0 });
-            let mut announced = Announced::new(&step, pacemaker, payer, true, notice, collector);
+            let topology = &Topology::new(4);
+            let mut announced =
+                Announced::new(&step, pacemaker, topology, payer, true, notice, collector);
             announced.add_shard(&shards[0].clone().into());
             let is_decoded = announced.take_decoded(&step, &chain.recent).is_some();
             let is_waiting = matches!(announced.progress, Progress::Compact { .. });

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kupari_types::{AccountId, Digest, MemberSet};
 use rand::RngExt;
 
 use super::Relay;
@@ -12,7 +13,7 @@ use super::plan::Plan;
 use super::routes::{count_remote_recipients, list_omitted_peers};
 use super::shards::{create_empty_layout, create_shards};
 use crate::aggregation::ranking::Ranking;
-use crate::aggregation::topology::Topology;
+use crate::chain::pacemaker::Pacemaker;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask, ShardLayout,
 };
@@ -22,35 +23,59 @@ use crate::step::Step;
 const REMOTE_COPY_WEIGHT: usize = 8;
 /// A notice with the headers of its packet.
 const NOTICE_WIRE_BYTES: usize = 190;
-/// The relay of every such shard also forwards the notice.
-const SIGNED_SHARD_INTERVAL: u16 = 4;
+/// How long a member that has missed a notice gets them directly. Longer than a turn as aggregator.
+const SUBSCRIPTION_LIFETIME_MS: u64 = 20_000;
 
 impl Relay {
     fn create_notice(
         &mut self,
-        step: &mut Step,
+        time_ms: u64,
         bundle: &Bundle,
         layout: ShardLayout,
     ) -> Arc<BundleNotice> {
-        let sequence = self.sequence.map_or_else(|| step.rng.random(), |last| last.wrapping_add(1));
-        self.sequence = Some(sequence);
+        self.sequence = time_ms.max(self.sequence + 1);
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
-        Arc::new(BundleNotice { root, digest, layout, sequence })
+        Arc::new(BundleNotice { root, digest, layout, sequence: self.sequence })
+    }
+
+    /// Sends `from` the notice of `root`, and from now on every other one.
+    pub fn handle_notice_request(&mut self, step: &mut Step, from: AccountId, root: &Digest) {
+        if let Some(served) = self.served.iter_own().find(|served| served.notice.root == *root) {
+            self.notice_subscribers.insert(from, step.now_ms() + SUBSCRIPTION_LIFETIME_MS);
+            step.send(from, AggregationMessage::BundleNotice(served.notice.clone(), None));
+        }
+    }
+
+    /// Sends the notices of uncertified bundles directly. The quorum may need a member whose relays all withhold.
+    pub(super) fn send_reminders(&mut self, step: &mut Step) {
+        for served in self.served.iter_own() {
+            if served.reminder_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_none() {
+                continue;
+            }
+            for Group { relays, recipients, .. } in served.groups.iter() {
+                for member in recipients.iter().filter(|member| !relays.contains(member)) {
+                    step.send(
+                        member,
+                        AggregationMessage::BundleNotice(served.notice.clone(), None),
+                    );
+                }
+            }
+        }
     }
 
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
     /// it fetch the bundle if it has recovered.
-    pub(super) fn send_copies(
-        &mut self,
-        step: &mut Step,
-        topology: &Topology,
-        bundle: Arc<Bundle>,
-    ) {
-        let omitted = list_omitted_peers(&step.membership, topology, &step.list_reachable_peers());
+    pub(super) fn send_copies(&mut self, step: &mut Step, ranking: &Ranking, bundle: Arc<Bundle>) {
+        let omitted =
+            list_omitted_peers(&step.membership, &ranking.topology, &step.list_reachable_peers());
         if omitted.is_empty() {
             return step.broadcast(AggregationMessage::Bundle(bundle));
         }
-        let notice = self.create_notice(step, &bundle, create_empty_layout(bundle.estimate_size()));
+        let notice = self.create_notice(
+            ranking.get_time_ms(step),
+            &bundle,
+            create_empty_layout(bundle.estimate_size()),
+        );
         for member in step.membership.clone().registry.accounts() {
             let message = match omitted.contains(member) {
                 true => {
@@ -60,7 +85,7 @@ impl Relay {
             };
             step.send(member, message);
         }
-        self.serve_bundle(step, notice.digest, bundle, Arc::default());
+        self.served.insert(step.now_ms(), notice, bundle);
     }
 
     /// Returns `None`, and sends nothing, if direct copies cost little or too few members are
@@ -68,6 +93,7 @@ impl Relay {
     pub(super) fn send_shards(
         &mut self,
         step: &mut Step,
+        pacemaker: &Pacemaker,
         ranking: &Ranking,
         bundle: &Arc<Bundle>,
     ) -> Option<()> {
@@ -88,25 +114,29 @@ impl Relay {
             return None;
         }
         let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
-        let notice = self.create_notice(step, bundle, layout);
+        let notice = self.create_notice(ranking.get_time_ms(step), bundle, layout);
         let signature = step.gate.sign_notice(&step.membership, &*notice);
         let mut tasks: Vec<_> =
             step.membership.registry.accounts().map(|member| (member, None)).collect();
         for Group { relays, recipients, .. } in groups.iter() {
             for (relay, shard) in relays.iter().zip(&shards) {
-                let is_signed = shard.proof.leaf_index % SIGNED_SHARD_INTERVAL == 0;
-                let (recipients, signature) = (recipients.clone(), is_signed.then_some(signature));
+                let (recipients, signature) = (recipients.clone(), Some(signature));
                 let create_task =
                     || Box::new(RelayTask { shards: Vec::new(), recipients, signature });
                 tasks[relay.index()].1.get_or_insert_with(create_task).shards.push(shard.clone());
             }
         }
-        // Data shards go first, because they need no decoding. Parity shards go after the plain
-        // notices, because a full queue drops the end of a burst and only they are redundant.
-        let last_data_index = u16::from(plan.data_count) - 1;
+        self.notice_subscribers.retain(|_, until_ms| step.now_ms() < *until_ms);
+        let served: MemberSet = groups.iter().flat_map(|group| group.recipients.iter()).collect();
+        tasks.retain(|(member, task)| {
+            task.is_some()
+                || !served.contains(*member)
+                || self.notice_subscribers.contains_key(member)
+        });
+        // A full queue drops the end of a burst, so the reserves go last.
         tasks.sort_by_key(|(_, task)| match task {
             Some(task) => (task.shards[0].proof.leaf_index, false),
-            None => (last_data_index, true),
+            None => (u16::from(plan.eager_count) - 1, true),
         });
         let relays = tasks.iter().filter_map(|(member, task)| task.as_ref().and(Some(*member)));
         let last_relays = Vec::from_iter(relays.rev().take(ECHO_COUNT));
@@ -125,7 +155,9 @@ impl Relay {
         if self.burst_meter.start_test(step.now_ms(), topology, &last_relays, burst_bytes, nonce) {
             last_relays.iter().for_each(|&relay| step.send(relay, AggregationMessage::Echo(nonce)));
         }
-        self.serve_bundle(step, notice.digest, bundle.clone(), groups);
+        let served = self.served.insert(step.now_ms(), notice, bundle.clone());
+        served.groups = groups;
+        served.reminder_ms = Some(step.schedule(pacemaker.get_timeout_ms() * 2 / 3));
         Some(())
     }
 }

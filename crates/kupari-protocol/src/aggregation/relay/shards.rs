@@ -5,10 +5,9 @@ use std::cell::OnceCell;
 use fec_rs::ReedSolomon;
 use kupari_types::{Digest, Domain, MAX_MEMBER_COUNT, MerkleTree};
 
+use crate::aggregation::message::relay::MAX_SHARD_COUNT;
 use crate::message::{MAX_BUNDLE_BYTES, MAX_SHARD_BYTES, Shard, ShardLayout};
 
-/// Bounds the work of decoding, which grows with the cube of the count.
-const MAX_SHARD_COUNT: u8 = 64;
 /// Packed amounts have at least 16 bits, so a packed batch can exceed its estimated size by 2 KiB.
 const MAX_PAYLOAD_BYTES: usize = MAX_BUNDLE_BYTES + MAX_MEMBER_COUNT * (2 << 10);
 // A shard can be the whole payload, and its recipient bans the relay above this size.
@@ -34,6 +33,10 @@ impl From<Shard> for ReceivedShard {
 }
 
 impl ReceivedShard {
+    pub fn get_index(&self) -> u16 {
+        self.shard.proof.leaf_index
+    }
+
     /// Returns whether the shard has the root and the length of `layout`, and a valid proof.
     pub fn matches_layout(&self, layout: &ShardLayout) -> bool {
         let Self { shard, matches_root } = self;
@@ -124,6 +127,16 @@ impl ShardCollector {
     /// Returns a bit for each shard index that has not arrived.
     pub fn get_missing_mask(&self) -> u64 {
         self.shards.iter().enumerate().map(|(index, slot)| u64::from(slot.is_none()) << index).sum()
+    }
+
+    /// Returns a bit for each of the fewest shards that complete the payload. They are the last missing
+    /// ones, which are the least likely to be on their way.
+    pub fn get_needed_mask(&self) -> u64 {
+        let present_count = self.shards.iter().flatten().count();
+        let missing = self.shards.iter().enumerate().rev().filter(|(_, slot)| slot.is_none());
+        let needed =
+            missing.take(usize::from(self.layout.data_count).saturating_sub(present_count));
+        needed.map(|(index, _)| 1 << index).sum()
     }
 
     /// Returns `None` if shards are missing. If their creator cheated, the result depends on which

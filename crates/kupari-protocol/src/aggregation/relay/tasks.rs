@@ -51,15 +51,16 @@ pub(super) fn verify_task(
     is_valid.then_some(shards).ok_or(InvalidData::WRONG_RELAY_TASK)
 }
 
-/// Sends the shards of `task`, and its signed notice if it has one, to its recipients.
+/// Sends the shards of `task` to its recipients, behind the signed notice if one of them carries that.
 pub(super) fn forward_task(
     step: &mut Step,
+    plan: &Plan,
     aggregator: AccountId,
     notice: &BundleNotice,
     task: &RelayTask,
 ) {
-    let signed = task
-        .signature
+    let has_notice = task.shards.iter().any(|shard| plan.carries_notice(shard.proof.leaf_index));
+    let signed = (task.signature.filter(|_| has_notice))
         .map(|signature| Arc::new(SignedNotice { aggregator, notice: notice.clone(), signature }));
     let shards = task.shards.iter().cloned().map(AggregationMessage::Shard);
     for message in signed.map(AggregationMessage::RelayedNotice).into_iter().chain(shards) {

@@ -20,7 +20,7 @@ use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
 use crate::history::forgotten::list_sealed_heads;
 use crate::leader::Leader;
-use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
+use crate::message::{CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
 use crate::payments::handler::PaymentsJob;
 use crate::state::Committed;
@@ -59,9 +59,9 @@ impl Leader {
                 Job::CatchUp(CatchUpJob::ContinueUpdate(update)) => {
                     self.advance_update(peer, update, false)
                 }
-                Job::SendBundle(bundle) => {
-                    self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
-                    step.send(peer, AggregationMessage::RelayedBundle(bundle));
+                Job::SendBundle(answer) => {
+                    self.jobs.charge_answer(now_ms, peer, get_encoded_size(&answer));
+                    step.send(peer, answer);
                     Ok(())
                 }
                 Job::CatchUp(CatchUpJob::AnswerLockQuery { nonce, indexes, failure_end }) => {

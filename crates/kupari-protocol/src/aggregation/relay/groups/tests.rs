@@ -5,15 +5,21 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 const MEMBER_COUNT: usize = 300;
-const PAYLOAD_BYTES: usize = 42_000;
+const PLAN: Plan = Plan {
+    data_count: 8,
+    eager_count: 10,
+    total_count: 16,
+    group_size: 75,
+    max_group_count: 8,
+    has_small_shards: true,
+};
 
 /// Forms the groups of 300 members in a seeded order. Asserts that each member is in one group, and
 /// that no relay serves two groups or sends more than 160 shards.
 fn form_checked_groups(seed: u64, get_distance_ms: impl Fn(usize, usize) -> u32) -> Vec<Group> {
     let mut members: Vec<_> = (0..MEMBER_COUNT as u32).map(AccountId).collect();
     members.shuffle(&mut StdRng::seed_from_u64(seed));
-    let plan = Plan::new(MEMBER_COUNT, PAYLOAD_BYTES);
-    let groups = form_groups(&plan, &members, |member, relay| {
+    let groups = form_groups(&PLAN, &members, |member, relay| {
         if member == relay { 0 } else { get_distance_ms(member.index(), relay.index()) }
     });
     assert!(groups.len() <= 8, "{} groups", groups.len());
