@@ -94,7 +94,8 @@ impl CutSync {
             step.wake_at(self.requests.get_deadline_ms(&chain.fetch_queue));
         }
         let gets_no_shards = topology.get_quality(step.member) == LinkQuality::Overloaded;
-        pacemaker.set_overloaded(self.requests.is_overloaded() || gets_no_shards);
+        let is_overloaded = self.requests.is_overloaded() || gets_no_shards;
+        pacemaker.set_overloaded(is_overloaded, self.requests.get_update_duration_ms());
         if step.poll_deadline(self.next_gossip_ms) {
             self.next_gossip_ms = step.schedule(step.tuning.gossip_ms);
             let cut = step.state().cut();

@@ -34,8 +34,9 @@ const MAX_INTERVAL_MS: u64 = 1_000;
 pub(crate) const PLAN_LIFETIME_MS: u64 = 1_000;
 /// A longer round comes from an outage or a stalling aggregator, and says nothing of the network.
 const MAX_ROUND_MS: u64 = 800;
-/// The timeout of a member that learns of certificates only from its peers' cuts, seconds late.
+/// The least timeout of a member that learns of certificates only from its peers' cuts, seconds late.
 const OVERLOADED_TIMEOUT_MS: u64 = 3_000;
+const MAX_OVERLOADED_TIMEOUT_MS: u64 = 15_000;
 /// The lengths of a backup slot are the powers of two between these.
 pub(crate) const MIN_SLOT_MS: u64 = 100;
 pub(crate) const MAX_SLOT_MS: u64 = 1_600;
@@ -96,6 +97,8 @@ pub(crate) struct Pacemaker {
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
+    /// The time that the latest cut took to arrive.
+    update_ms: u64,
 }
 
 impl Pacemaker {
@@ -114,6 +117,7 @@ impl Pacemaker {
             serving_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
+            update_ms: 0,
         }
     }
 
@@ -211,7 +215,10 @@ impl Pacemaker {
     }
 
     fn get_min_timeout_ms(&self) -> u64 {
-        if self.is_overloaded { OVERLOADED_TIMEOUT_MS } else { self.min_timeout_ms }
+        // A certificate can miss one update, and the batch waits behind another on the same link.
+        let overloaded_ms =
+            (3 * self.update_ms).clamp(OVERLOADED_TIMEOUT_MS, MAX_OVERLOADED_TIMEOUT_MS);
+        if self.is_overloaded { overloaded_ms } else { self.min_timeout_ms }
     }
 
     /// Returns the length of a backup slot for a batch that has been late for `late_ms`. It doubles with
@@ -248,8 +255,8 @@ impl Pacemaker {
         self.is_overloaded
     }
 
-    pub fn set_overloaded(&mut self, is_overloaded: bool) {
-        self.is_overloaded = is_overloaded;
+    pub fn set_overloaded(&mut self, is_overloaded: bool, update_ms: u64) {
+        (self.is_overloaded, self.update_ms) = (is_overloaded, update_ms);
     }
 
     /// Notes a certified bundle of `payer_count` payers.

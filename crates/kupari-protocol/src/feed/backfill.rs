@@ -48,7 +48,9 @@ const QUERY_TIMEOUT_MS: u64 = 3_000;
 /// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
 const MAX_ACTIVE_QUERIES: usize = 64;
 /// The same on an overloaded link, where pages that arrive together only make each other time out.
-const MAX_OVERLOADED_QUERIES: usize = 8;
+const MAX_OVERLOADED_QUERIES: usize = 4;
+/// A page takes seconds on such a link, and a repeated query would queue a second one behind it.
+const OVERLOADED_QUERY_TIMEOUT_MS: u64 = 4 * QUERY_TIMEOUT_MS;
 /// How long an unanswered query counts as active, so that silent peers do not hold up the others.
 const ACTIVE_QUERY_MS: u64 = 500;
 /// The grace period after a rollback, when the payer may have to scan its whole history, as a multiple
@@ -221,16 +223,16 @@ impl Backfill {
             }
         }
         due.sort_by_key(|(_, fetch)| fetch.query_ms);
-        let (max_count, active_ms) = match is_overloaded {
-            true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS),
-            false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS),
+        let (max_count, active_ms, timeout_ms) = match is_overloaded {
+            true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS, OVERLOADED_QUERY_TIMEOUT_MS),
+            false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS, QUERY_TIMEOUT_MS),
         };
         due.truncate(max_count.saturating_sub(active_count));
         for ((direction, peer), fetch) in due {
             let covered_sequence = step.state().get_coverage(direction, peer).next_sequence;
             let from_sequence = fetch.scanned_sequence.max(covered_sequence);
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
-            fetch.query_ms = step.schedule(QUERY_TIMEOUT_MS);
+            fetch.query_ms = step.schedule(timeout_ms);
             fetch.active_until_ms = step.schedule(active_ms);
             step.send(peer, FeedMessage::ReceiptQuery(query));
         }

@@ -4,7 +4,7 @@
 //! behind because a link is full. So these rules keep repair from adding to the congestion:
 //!
 //! - It asks near peers, one at a time. The timeout doubles while none answers, and is at least
-//!   twice the time that the last answer took.
+//!   three times what the last answer took.
 //! - Near peers may all be behind or Byzantine, so a share of the repeated requests goes further,
 //!   also one at a time. The share starts at one request per neighborhood, and grows to a half while
 //!   the member stays behind, whatever the answers contain.
@@ -81,6 +81,11 @@ pub(crate) struct RequestScheduler {
 impl RequestScheduler {
     pub fn is_overloaded(&self) -> bool {
         self.overload.is_overloaded
+    }
+
+    /// Returns the time that the latest answer took, or 0 if it was quick.
+    pub fn get_update_duration_ms(&self) -> u64 {
+        self.regular.answer_duration_ms
     }
 
     /// Returns whether a recent request has not been answered quickly.

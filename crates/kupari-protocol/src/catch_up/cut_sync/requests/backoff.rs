@@ -19,7 +19,7 @@ pub(super) struct Backoff {
     slow_since_ms: u64,
     /// Of those, how many in a row are unanswered, and the time that the last answer took.
     unanswered_count: u32,
-    answer_duration_ms: u64,
+    pub answer_duration_ms: u64,
 }
 
 impl Backoff {
@@ -52,7 +52,7 @@ impl Backoff {
             self.slow_since_ms = now_ms;
         }
         let doubled_ms = MIN_TIMEOUT_MS << self.unanswered_count.min(MAX_EXPONENT);
-        let timeout_ms = doubled_ms.max(2 * self.answer_duration_ms).min(MAX_TIMEOUT_MS);
+        let timeout_ms = doubled_ms.max(3 * self.answer_duration_ms).min(MAX_TIMEOUT_MS);
         (self.latest_sent_ms, self.ready_ms) = (Some(now_ms), now_ms + timeout_ms + propagation_ms);
         self.slow_request_count += 1;
         self.unanswered_count += 1;
