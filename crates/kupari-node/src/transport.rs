@@ -9,7 +9,8 @@
 //! end announces whether it leads, so a standby node that starts leading needs no new handshake.
 //! A member's newest links stay open and deliver, and the latest to announce a leader sends. So a
 //! stale leader that connects later holds the traffic only until it steps down, and two ends that
-//! dial each other need not agree on which connection to close.
+//! dial each other need not agree on which connection to close. A follower that is far from a quorum keeps
+//! such links too (`transport/passive_links.rs`).
 //!
 //! Each kind has one [send scheduler](kupari_protocol::scheduler), which orders the messages and
 //! finds the links whose remote end is dead.
@@ -31,6 +32,7 @@ mod lifecycle;
 mod limits;
 mod link;
 mod overload;
+mod passive_links;
 mod probe;
 mod reader;
 #[cfg(test)]
@@ -257,13 +259,15 @@ impl Transport {
 
     fn update_role(&mut self, update: impl FnOnce(&mut Policy)) {
         let mut policy = self.connector.handshaker.lock_policy();
-        let admitted_peers = policy.admits_peers();
+        let (admitted_peers, was_active) = (policy.admits_peers(), policy.is_active());
         update(&mut policy);
-        if policy.admits_peers() == admitted_peers {
+        if (policy.admits_peers(), policy.is_active()) == (admitted_peers, was_active) {
             return;
         }
+        let is_closing = admitted_peers && !policy.admits_peers();
         drop(policy);
-        if admitted_peers && self.overload.get_slowdown() > 2 {
+        self.endpoints.values().for_each(|state| self.mark_passive_links(state));
+        if is_closing && self.overload.get_slowdown() > 2 {
             self.linger_deadline = Some(Instant::now() + LINGER_TIME);
             self.restart_all_dialers();
         } else {
@@ -432,7 +436,7 @@ impl Transport {
             Endpoint::Peer(peer) if is_envelope(&message.bytes) => {
                 self.handle_envelope(peer, &message.bytes)
             }
-            Endpoint::Sibling(_) if self.leader_hints.handle_message(&message.bytes) => None,
+            Endpoint::Sibling(_) if self.handle_leader_hints(&message.bytes) => None,
             _ => Some(Event::Message { from, bytes: message.bytes }),
         }
     }

@@ -124,6 +124,18 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         }
     }
 
+    /// Sets whether `link` is only kept for a later failover. It is then pinged seldom, and never in a sweep.
+    pub fn set_passive(&mut self, link: Link, is_passive: bool) {
+        self.links.entry(link).and_modify(|state| state.pings.set_passive(is_passive));
+        self.wake_link(link);
+    }
+
+    /// Pings `link`, unless a ping is outstanding.
+    pub fn request_ping(&mut self, link: Link) {
+        self.links.entry(link).and_modify(|state| state.pings.request_sample());
+        self.wake_link(link);
+    }
+
     /// Queues a message of `byte_count` bytes. The messages of one class keep their order.
     ///
     /// Large repair that equals a queued message is dropped: on a slow link, the answers to repeated
@@ -198,6 +210,7 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         if let Some((byte_count, round_trip)) = state.pings.handle_ack(now_ms, token) {
             // Repair lengthens its own round trips.
             if byte_count == 0
+                && !state.pings.is_passive()
                 && earlier.is_some_and(|earlier| round_trip.has_changed_since(earlier))
             {
                 self.survey.note_changed_path(now_ms);
@@ -216,7 +229,8 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     /// Expires messages, and starts the pings and grants that are due. Returns the links whose remote
     /// end has stopped answering, which the caller must close.
     pub fn handle_tick(&mut self, now_ms: u64) -> Vec<Link> {
-        let links = self.links.keys().copied();
+        let active = self.links.iter().filter(|(_, state)| !state.pings.is_passive());
+        let links = Vec::from_iter(active.map(|(&link, _)| link)).into_iter();
         for link in self.survey.select_links(links, self.timing.interval_ms, &mut self.rng) {
             self.links.entry(link).and_modify(|state| state.pings.request_sample());
         }

@@ -65,6 +65,8 @@ pub(super) struct Policy {
     process_id: u64,
     pub is_leading: bool,
     pub is_standby: bool,
+    /// Whether the node keeps [passive links](super::passive_links) while it neither leads nor stands by.
+    pub is_far_from_quorum: bool,
     pub is_restored: bool,
     pub active_version: FormatVersion,
     /// The factor by which timeouts and retry delays are longer than normal.
@@ -90,6 +92,7 @@ impl Policy {
             process_id,
             is_leading,
             is_standby,
+            is_far_from_quorum: false,
             is_restored: false,
             active_version: INITIAL_FORMAT_VERSION,
             slowdown: 1,
@@ -102,8 +105,14 @@ impl Policy {
         }
     }
 
-    pub fn admits_peers(&self) -> bool {
+    /// Returns whether the node needs its peer links now.
+    pub fn is_active(&self) -> bool {
         self.is_leading || self.is_standby
+    }
+
+    /// A restored process may be a copy, whose links would keep its original out.
+    pub fn admits_peers(&self) -> bool {
+        self.is_active() || self.is_far_from_quorum && !self.is_restored
     }
 
     pub fn get_process(&self) -> Process {
@@ -260,6 +269,7 @@ impl Handshaker {
     fn examine_conflict(&self, source: IpAddr, hello: &Hello) -> Refusal {
         let (identities, process_id) = (&mut self.lock_policy().identities, hello.process.id);
         let connected = identities.find_conflict(hello.dialer, process_id);
+        identities.contested_nodes.insert(hello.dialer);
         if !connected.is_some_and(|connected| connected.confirm_duplicate(process_id)) {
             return Refusal::StillConnected;
         }

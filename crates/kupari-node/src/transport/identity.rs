@@ -5,7 +5,7 @@
 //! process is heard from well after the newcomer appeared do both exist. The newcomer is then told
 //! that it is a duplicate.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -67,6 +67,8 @@ pub(super) struct Identities {
     /// An entry lasts as long as a link to the process does.
     connected: HashMap<NodeId, Weak<ConnectedProcess>>,
     duplicate_siblings: BTreeMap<ReplicaId, (IpAddr, Instant)>,
+    /// The nodes of which a second process has tried to connect since the last tick.
+    pub contested_nodes: BTreeSet<NodeId>,
     /// The members that have refused this process as a duplicate.
     pub refusing_members: MemberSet,
 }

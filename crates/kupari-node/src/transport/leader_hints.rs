@@ -1,7 +1,7 @@
-//! Tells a leader's siblings which node leads each other member.
+//! Tells a leader's siblings which node leads each other member, and whether a quorum is far.
 //!
-//! A follower has no peer links. Without hints it would dial every node of every member when it takes
-//! over, and most of those connections would be refused and delay the others.
+//! Without hints a follower would dial every node of every member, and most of those connections would
+//! be refused and delay the others.
 
 use std::time::Duration;
 
@@ -33,11 +33,11 @@ impl LeaderHints {
             std::mem::replace(&mut self.replicas[index], leader.replica) != leader.replica;
     }
 
-    /// Adopts the hints in a sibling's `message`, and returns whether it is such a message.
-    pub fn handle_message(&mut self, message: &[u8]) -> bool {
-        let [ROLE_TAG, replicas @ ..] = message else { return false };
+    /// Adopts the hints in a sibling's `message`, if it is such a message, and returns whether a quorum is far.
+    fn handle_message(&mut self, message: &[u8]) -> Option<bool> {
+        let [ROLE_TAG, is_far_from_quorum, replicas @ ..] = message else { return None };
         self.replicas = replicas.to_vec();
-        true
+        Some(*is_far_from_quorum != 0)
     }
 
     /// Returns how long a node that has just begun to lead or stand by waits before it dials `remote`.
@@ -52,6 +52,13 @@ impl LeaderHints {
 }
 
 impl Transport {
+    /// Returns whether a sibling's `message` has hints.
+    pub(super) fn handle_leader_hints(&mut self, message: &[u8]) -> bool {
+        let Some(is_far) = self.leader_hints.handle_message(message) else { return false };
+        self.update_role(|policy| policy.is_far_from_quorum = is_far);
+        true
+    }
+
     /// Sends a leader's hints to its siblings, if they have changed.
     pub(super) fn send_leader_hints(&mut self) {
         let handshaker = self.connector.handshaker.clone();
@@ -59,7 +66,8 @@ impl Transport {
             && !self.leader_hints.replicas.is_empty()
             && std::mem::take(&mut self.leader_hints.is_unsent)
         {
-            let message = Bytes::from([&[ROLE_TAG], &self.leader_hints.replicas[..]].concat());
+            let prefix = [ROLE_TAG, handshaker.lock_policy().is_far_from_quorum.into()];
+            let message = Bytes::from([&prefix, &self.leader_hints.replicas[..]].concat());
             for replica in 0..handshaker.replica_count {
                 self.send_message(Endpoint::Sibling(replica), ROLE_TRAFFIC, message.clone());
             }
@@ -76,8 +84,8 @@ mod tests {
     #[test]
     fn only_the_other_nodes_of_a_member_with_a_known_leader_are_dialed_late() {
         let mut hints = LeaderHints::default();
-        assert!(!hints.handle_message(&[0, 1]));
-        assert!(hints.handle_message(&[ROLE_TAG, UNKNOWN_REPLICA, 1]));
+        assert_eq!(hints.handle_message(&[0, 1]), None);
+        assert_eq!(hints.handle_message(&[ROLE_TAG, 0, UNKNOWN_REPLICA, 1]), Some(false));
         let delays = [(0, 0), (0, 1), (1, 0), (1, 1), (2, 0)].map(|(member, replica)| {
             hints.get_dial_delay(NodeId { member: AccountId(member), replica })
         });

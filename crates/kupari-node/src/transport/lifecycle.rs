@@ -83,6 +83,9 @@ impl Transport {
             let delay = state.take_redial_delay();
             self.restart_dialers(endpoint, |_, _| delay);
         }
+        if let Endpoint::Peer(_) = endpoint {
+            self.mark_passive_links(&self.endpoints[&endpoint]);
+        }
     }
 
     pub(super) fn handle_tick(&mut self) {
@@ -91,6 +94,8 @@ impl Transport {
             (0..TICKS_PER_WAKEUP).for_each(|_| self.close_dead_links());
         }
         self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
+        self.ping_contested_links();
+        self.measure_quorum_distance();
         self.send_leader_hints();
         if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
             self.apply_policy();
@@ -172,7 +177,8 @@ impl Transport {
         endpoint: Endpoint,
         get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
     ) {
-        let limits = endpoint.get_limits();
+        let (limits, first_start) =
+            (endpoint.get_limits(), Instant::now() + self.draw_passive_delay(endpoint));
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         if state.get_sending_link().is_some() {
             return;
@@ -191,7 +197,7 @@ impl Transport {
                 .map(|(replica, address)| (NodeId { member, replica }, address))
                 .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
                 .map(|(remote, address)| {
-                    let start = Instant::now() + get_delay(&self.leader_hints, remote);
+                    let start = first_start + get_delay(&self.leader_hints, remote);
                     (remote, self.connector.spawn_dialer(remote, address.clone(), start))
                 })
                 .collect();

@@ -22,6 +22,9 @@ const MIN_PATH_CHANGE_MS: u64 = 20;
 /// The shortest round trip is remembered for one to two such periods, so a longer route is learned.
 const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
+/// A passive link is pinged after this many times [`PingTiming::interval_ms`].
+const PASSIVE_INTERVAL_FACTOR: u64 = 2;
+
 /// How soon a silent link is found to be dead.
 #[derive(Clone, Copy, Debug)]
 pub struct PingTiming {
@@ -82,6 +85,10 @@ struct SentPing {
 
 #[derive(Default)]
 pub(super) struct PingTracker {
+    /// Whether the link is only kept in case one of its ends begins to lead.
+    is_passive: bool,
+    /// Whether nothing has arrived since some time before the link stopped being passive.
+    is_unconfirmed: bool,
     /// The repair bytes that the next ping covers, if one is due.
     due_ping: Option<usize>,
     due_ack: Option<u32>,
@@ -114,12 +121,27 @@ impl PingTracker {
     }
 
     pub fn has_timed_out(&self, timing: PingTiming) -> bool {
-        self.unanswered_ms >= timing.timeout_ms
+        self.unanswered_ms >= if self.is_unconfirmed { OVERDUE_MS } else { timing.timeout_ms }
+    }
+
+    pub fn is_passive(&self) -> bool {
+        self.is_passive
+    }
+
+    /// A link that has been passive may have died long ago, so it must answer soon.
+    pub fn set_passive(&mut self, is_passive: bool) {
+        if std::mem::replace(&mut self.is_passive, is_passive)
+            && !is_passive
+            && self.silence_ms >= OVERDUE_MS
+        {
+            self.is_unconfirmed = true;
+            self.request_sample();
+        }
     }
 
     /// Returns whether a ping became overdue in the latest tick.
     pub fn has_become_overdue(&self) -> bool {
-        self.unanswered_ms == OVERDUE_MS
+        self.unanswered_ms == OVERDUE_MS && !self.is_passive
     }
 
     pub fn note_sent_message(&mut self) {
@@ -150,6 +172,7 @@ impl PingTracker {
 
     pub fn reset_silence(&mut self) {
         (self.silence_ms, self.unanswered_ms, self.sent_at_silence_ms) = (0, 0, None);
+        self.is_unconfirmed = false;
     }
 
     /// Only the latest ping is answered, so a flood of pings occupies no memory.
@@ -183,14 +206,18 @@ impl PingTracker {
     pub fn handle_tick(&mut self, timing: PingTiming) {
         self.silence_ms += TICK_MS;
         self.since_ping_ms += TICK_MS;
+        let interval_ms =
+            timing.interval_ms * if self.is_passive { PASSIVE_INTERVAL_FACTOR } else { 1 };
         // A ping that a full socket has not taken counts as unanswered.
         if self.due_ping.is_some() || !self.unanswered.is_empty() {
             self.unanswered_ms += TICK_MS;
-        } else if self.silence_ms >= timing.interval_ms
+        } else if self.silence_ms >= interval_ms
             || self
                 .sent_at_silence_ms
                 .is_some_and(|sent_ms| self.silence_ms >= sent_ms + USED_LINK_SILENCE_MS)
-            || self.since_ping_ms >= CONFIRMATION_INTERVAL_MS && self.needs_confirmation()
+            || self.since_ping_ms >= CONFIRMATION_INTERVAL_MS
+                && self.needs_confirmation()
+                && !self.is_passive
         {
             self.request_ping(0);
         }

@@ -272,3 +272,22 @@ fn single_dead_link_of_300_is_found_sooner_if_it_carries_a_payment() {
     sender.run_for(22_000);
     assert_eq!(sender.dead_links, BTreeSet::from([0, 1]));
 }
+
+#[test]
+fn passive_link_is_not_surveyed_and_must_answer_within_a_second_once_it_is_needed() {
+    let timing = PingTiming::for_peers(300);
+    let mut scheduler = SendScheduler::<u8, u8>::new(timing, 0);
+    scheduler.open_link(0, 0);
+    scheduler.set_passive(0, true);
+    let Some(Frame::Ping(token)) = scheduler.poll_frame(0, 0) else { panic!("expected a ping") };
+    scheduler.handle_ack(80, 0, token);
+    let mut times_ms = (1..).map(|tick| tick * TICK_MS);
+    for now_ms in times_ms.by_ref().take_while(|&now_ms| now_ms < 2 * timing.interval_ms) {
+        assert!(scheduler.handle_tick(now_ms).is_empty());
+        assert_eq!(scheduler.poll_frame(now_ms, 0), None, "at {now_ms} ms");
+    }
+    scheduler.set_passive(0, false);
+    let tick_count =
+        times_ms.take_while(|&now_ms| scheduler.handle_tick(now_ms).is_empty()).count();
+    assert_eq!(tick_count as u64, 1_000 / TICK_MS - 1);
+}

@@ -271,3 +271,30 @@ async fn messages_in_the_socket_are_delivered_after_the_sender_resets_the_connec
     }
     node.expect_link(create_peer(1), false).await;
 }
+
+#[tokio::test]
+async fn follower_that_is_far_from_a_quorum_takes_over_without_a_handshake() {
+    let fixture = Fixture::new(2);
+    let (mut sender, mut leader) = connect_leaders(&fixture).await;
+    let mut follower = fixture.start_follower(1, 1);
+    leader.set_routes(fixture.get_routes());
+    leader.run_command(|transport| {
+        transport.update_role(|policy| policy.is_far_from_quorum = true);
+        transport.leader_hints.is_unsent = true;
+    });
+    follower.expect_link(create_peer(0), true).await;
+    follower.send_message(create_peer(0), "request");
+    assert_eq!(sender.receive_message(create_peer(1)).await, "request");
+    sender.send_message(create_peer(1), "bundle");
+    assert_eq!(leader.receive_message(create_peer(0)).await, "bundle");
+
+    // Without addresses, neither end can open another link.
+    let mut routes = fixture.get_routes();
+    routes.addresses.iter_mut().for_each(Vec::clear);
+    [&sender, &follower].iter().for_each(|node| node.set_routes(routes.clone()));
+    follower.set_leading(true);
+    sender.expect_link(create_peer(1), true).await;
+    sender.send_message(create_peer(1), "certificate");
+    let expected = Event::Message { from: create_peer(0), bytes: "certificate".into() };
+    assert_eq!(follower.receive_event(create_peer(0)).await, expected);
+}
