@@ -73,6 +73,12 @@ impl Chains {
             .is_some_and(|headers| headers.contains(header))
     }
 
+    /// Returns whether a seal of `payer` has skipped `sequence`.
+    pub fn is_skipped_by_seal(&self, payer: AccountId, sequence: u64) -> bool {
+        let mut seals = self.headers[payer.index()].values().flatten().filter(|it| it.is_seal());
+        seals.any(|seal| (seal.first_sequence..seal.next_sequence()).contains(&sequence))
+    }
+
     /// Iterates over the certified indexes of `payer`.
     pub fn iter_indexes(&self, payer: AccountId) -> impl DoubleEndedIterator<Item = u64> {
         self.headers[payer.index()].keys().copied()

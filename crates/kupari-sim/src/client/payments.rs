@@ -113,7 +113,9 @@ impl Simulation {
     fn may_be_omitted(&self, member: AccountId, status: Option<PaymentStatus>) -> bool {
         let Some(PaymentStatus::Pending { sequence }) = status else { return false };
         let generation = self.ledger.view().get_account(member).generation;
+        // A member whose key is frozen builds a batch without signing it.
         self.checker.has_signed_before_generation(member, sequence, generation)
+            || self.checker.chains.is_skipped_by_seal(member, sequence)
     }
 
     /// Returns the most advanced status of the payment at `index` that no rollback may have undone.
