@@ -1,7 +1,8 @@
 //! The records of a CSV file as people and spreadsheets save it, with their line numbers.
 
+use std::borrow::Cow;
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Take};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -9,6 +10,8 @@ use csv::{Reader, ReaderBuilder, StringRecord};
 use encoding_rs::{Encoding, UTF_8};
 
 const MAX_FILE_BYTES: u64 = 256 * 1024 * 1024;
+/// Bounds the memory for one row, which takes up to 8 bytes for each of its own.
+const MAX_ROW_BYTES: u64 = 4 * 1024 * 1024;
 /// The number of rows that are searched for the header.
 pub const MAX_TITLE_ROW_COUNT: usize = 50;
 const LINE_BREAKS: [char; 2] = ['\r', '\n'];
@@ -17,26 +20,45 @@ pub const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 
 /// Reads a file as UTF-8, or as its byte order mark says. Every line break becomes `\n`.
 pub fn read_text(path: &Path) -> Result<String> {
-    decode_text(&read_bytes(path)?, UTF_8)
+    decode_text(read_bytes(path)?, UTF_8)
 }
 
 /// Reads a file of at most 256 MiB.
 pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    let file = File::open(path)?;
+    let expected_size = file.metadata()?.len();
+    ensure!(expected_size <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+    let mut bytes = Vec::with_capacity(expected_size as usize);
+    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
     Ok(bytes)
 }
 
 /// Decodes `bytes` as `encoding`, or as their byte order mark says. Every line break becomes `\n`.
-pub fn decode_text(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
-    let (text, encoding, has_errors) = encoding.decode(bytes);
+pub fn decode_text(mut bytes: Vec<u8>, encoding: &'static Encoding) -> Result<String> {
+    let (text, encoding, has_errors) = encoding.decode(&bytes);
     ensure!(
         !has_errors && !text.contains('\0'),
         "the file is not {} text; save it as UTF-8 (in Excel, CSV UTF-8)",
         encoding.name()
     );
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+    // A large file is converted in place.
+    match text {
+        Cow::Owned(text) => bytes = text.into_bytes(),
+        Cow::Borrowed(text) => {
+            let mark_length = bytes.len() - text.len();
+            bytes.drain(..mark_length);
+        }
+    }
+    if bytes.contains(&b'\r') {
+        let mut previous = 0;
+        bytes.retain_mut(|byte| {
+            let is_kept = (std::mem::replace(&mut previous, *byte), *byte) != (b'\r', b'\n');
+            *byte = if *byte == b'\r' { b'\n' } else { *byte };
+            is_kept
+        });
+    }
+    Ok(String::from_utf8(bytes)?)
 }
 
 /// Returns `name` in lower case, without punctuation or spaces.
@@ -57,6 +79,8 @@ pub struct Record<'a> {
     quoted_indexes: Vec<usize>,
     /// Whether the text ends inside a quoted field.
     is_unterminated: bool,
+    /// Whether the row exceeds `MAX_ROW_BYTES`. It then has no field, and is the last.
+    is_too_long: bool,
 }
 
 impl Record<'_> {
@@ -75,8 +99,12 @@ impl Record<'_> {
         self.quoted_indexes.binary_search(&index).is_ok()
     }
 
-    /// Fails if a quote is not closed, in which case the row has consumed the following ones.
+    /// Fails if a quote is not closed, or the row is too long. It has then consumed the following ones.
     pub fn check_quotes(&self) -> Result<()> {
+        ensure!(
+            !self.is_too_long,
+            "the row, or the empty lines before it, exceed {MAX_ROW_BYTES} bytes; check that each quoted field is closed"
+        );
         let mut fields = self.fields.iter().enumerate();
         ensure!(
             !self.is_unterminated
@@ -102,7 +130,9 @@ impl Record<'_> {
 pub struct Records<'a> {
     text: &'a str,
     delimiter: u8,
-    reader: Reader<&'a [u8]>,
+    reader: Reader<Take<&'a [u8]>>,
+    /// Whether a row has exceeded `MAX_ROW_BYTES`.
+    has_stopped: bool,
     /// The byte offset of the previous row.
     offset: usize,
     /// The line at `offset`.
@@ -114,12 +144,16 @@ impl<'a> Records<'a> {
     pub fn new(text: &'a str, delimiter: u8) -> Self {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
-        Self { text, delimiter, reader: builder.from_reader(text.as_bytes()), offset: 0, line: 1 }
+        let reader = builder.from_reader(text.as_bytes().take(MAX_ROW_BYTES));
+        Self { text, delimiter, reader, has_stopped: false, offset: 0, line: 1 }
     }
 
     /// Returns another iterator over the remaining rows, whose lines count from 1 again.
     pub fn iter_remaining(&self) -> Self {
-        Self::new(&self.text[self.reader.position().byte() as usize..], self.delimiter)
+        Self::new(
+            &self.text[self.text.floor_char_boundary(self.reader.position().byte() as usize)..],
+            self.delimiter,
+        )
     }
 }
 
@@ -128,15 +162,19 @@ impl<'a> Iterator for Records<'a> {
 
     fn next(&mut self) -> Option<Record<'a>> {
         let mut fields = StringRecord::new();
-        loop {
+        while !self.has_stopped {
             let start = self.reader.position().byte() as usize;
+            self.reader.get_mut().set_limit(MAX_ROW_BYTES);
             let result = self.reader.read_record(&mut fields);
-            if !result.expect("a flexible reader of a str cannot fail") {
+            self.has_stopped = self.reader.get_ref().limit() == 0;
+            if self.has_stopped {
+                fields.clear();
+            } else if !result.expect("a flexible reader of a str cannot fail") {
                 return None;
             }
-            if fields.iter().any(|field| !field.trim().is_empty()) {
+            if self.has_stopped || fields.iter().any(|field| !field.trim().is_empty()) {
                 // The reader's position is before the empty lines that it skipped.
-                let end = self.reader.position().byte() as usize;
+                let end = self.text.floor_char_boundary(self.reader.position().byte() as usize);
                 let source = self.text[start..end].trim_start_matches(LINE_BREAKS);
                 let offset = end - source.len();
                 self.line += count_line_breaks(&self.text[self.offset..offset]);
@@ -150,9 +188,11 @@ impl<'a> Iterator for Records<'a> {
                     fields,
                     quoted_indexes,
                     is_unterminated,
+                    is_too_long: self.has_stopped,
                 });
             }
         }
+        None
     }
 }
 
@@ -182,6 +222,21 @@ fn count_line_breaks(text: &str) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn row_above_the_limit_is_an_error_and_the_last() {
+        for unit in [",", "\n", "ä", "\"\n\","] {
+            let text = format!("a\nb\n{}x\nc\n", unit.repeat(2 * MAX_ROW_BYTES as usize));
+            let results = Records::new(&text, b',').map(|record| record.check_quotes().is_ok());
+            assert_eq!(Vec::from_iter(results), [true, true, false], "{unit:?}");
+        }
+    }
+
+    #[test]
+    fn every_line_break_is_decoded_as_a_line_feed() {
+        let bytes = b"\xEF\xBB\xBFa\r\nb\r\r\nc\n\r".to_vec();
+        assert_eq!(decode_text(bytes, UTF_8).unwrap(), "a\nb\n\nc\n\n");
+    }
 
     #[test]
     fn line_numbers_count_blank_rows_and_quoted_line_breaks() {

@@ -30,7 +30,7 @@ use tokio::time::sleep;
 
 pub use self::catalog::StatementCatalog;
 pub use self::duplicate_rule::{
-    INVOICE_ROW_COUNT_KEY, InvoiceGroups, PaymentFields, Probe, find_file_duplicates,
+    FileRow, INVOICE_ROW_COUNT_KEY, InvoiceGroups, PaymentFields, Probe, find_file_duplicates,
 };
 pub use self::export::{can_export, export_statement};
 pub use self::fingerprint::{Fingerprint, FingerprintMap, PaymentSelector};

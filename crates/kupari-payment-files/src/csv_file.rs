@@ -21,11 +21,11 @@ use self::currencies::{check_caption, check_title_scale};
 use self::readings::Layout;
 use self::rows::{RowReader, find_check};
 use self::titles::{format_title, list_unclear_titles};
+use crate::MAX_ROW_COUNT;
 use crate::dates::DateParser;
 use crate::profile::{Column, Field, Profile, ProfileDraft, Rule, fold_name};
 use crate::validate::Validator;
 
-const MAX_ROW_COUNT: usize = 1_000_000;
 /// Bounds the work per row.
 const MAX_COLUMN_COUNT: usize = 1_024;
 /// Bounds the work per row. Rows may fill different ones.
@@ -289,9 +289,9 @@ mod tests {
         ] {
             let validator = validate_text(text).unwrap();
             assert_eq!(validator.errors, [""; 0], "{text}");
-            let payments = validator.rows.iter().map(|row| &row.payment);
+            let payments = validator.rows.iter();
             let fields = payments.map(|payment| {
-                (&*payment.id, &*payment.payee, payment.amount_minor, &*payment.reference)
+                (payment.id(), payment.payee(), payment.amount_minor, payment.list_texts()[0])
             });
             assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
         }
@@ -368,7 +368,7 @@ mod tests {
         ] {
             let validator = validate_text(&format!("{header}a,Acme,{cells}\n")).unwrap();
             assert_eq!(validator.errors, [""; 0], "{cells}");
-            assert_eq!(validator.rows[0].payment.amount_minor, expected, "{cells}");
+            assert_eq!(validator.rows[0].to_payment().amount_minor, expected, "{cells}");
         }
         assert_eq!(validate_text("id;payee;amount;leg\na;Acme;1250;50\n").unwrap().errors, [""; 0]);
     }
@@ -441,8 +441,8 @@ mod tests {
             process_after: "2027-01-08T07:00:00Z".parse().ok(),
             ..NewPayment::default()
         };
-        assert_eq!(validator.rows[0].payment, expected);
-        assert!(validator.rows[1].payment.metadata.is_empty());
+        assert_eq!(validator.rows[0].to_payment(), expected);
+        assert!(validator.rows[1].to_payment().metadata.is_empty());
 
         for (cells, expected) in [
             ("1,,", "priority \"1\" is not"),
@@ -462,7 +462,7 @@ mod tests {
         for on_insufficient_funds in [FundsPolicy::Queue, FundsPolicy::Refuse] {
             let template = NewPayment { on_insufficient_funds, ..NewPayment::default() };
             let file = validate_with(text, create_validator(template)).unwrap();
-            let policies = file.rows.iter().map(|row| row.payment.on_insufficient_funds);
+            let policies = file.rows.iter().map(|row| row.to_payment().on_insufficient_funds);
             assert!(policies.eq([FundsPolicy::Queue, on_insufficient_funds, FundsPolicy::Refuse]));
             let expected = "line 5: on_insufficient_funds \"fail\" is not queue or refuse";
             assert_eq!(file.errors, [expected]);
@@ -474,7 +474,8 @@ mod tests {
         let original = format!("{HEADER}a1,Acme,1250.50,\"leg 1, Oulu\"\na2,beta,7.00,\n");
         for text in kupari_types::testing::iter_text_mutations(&original) {
             let valid_file = validate_text(&text).ok().filter(|file| file.errors.is_empty());
-            for payment in valid_file.iter().flat_map(|file| &file.rows).map(|row| &row.payment) {
+            for payment in valid_file.iter().flat_map(|file| &file.rows).map(|row| row.to_payment())
+            {
                 assert!(["Acme", "beta"].contains(&&*payment.payee), "{text:?}");
                 assert!(payment.amount_minor > 0 && !payment.id.is_empty(), "{text:?}");
             }

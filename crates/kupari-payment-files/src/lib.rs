@@ -5,23 +5,17 @@ pub mod csv_file;
 mod dates;
 pub mod pain_file;
 mod profile;
+mod row;
 mod text;
 pub mod time_zone;
 #[allow(missing_docs)]
 mod validate;
 
-use kupari_client::api::NewPayment;
-
 pub use self::pain_file::REQUESTED_TIME_KEY;
 pub use self::profile::{Profile, ProfileDraft, Question};
+pub use self::row::Row;
 pub use self::text::decode_file;
-pub use self::validate::Validator;
+pub use self::validate::{MAX_MESSAGE_COUNT, Validator};
 
-/// One valid payment of a file.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Row {
-    /// The line on which the row starts, from 1.
-    pub line: u64,
-    /// The request that pays the row.
-    pub payment: NewPayment,
-}
+/// The most payments in one file.
+const MAX_ROW_COUNT: usize = 1_000_000;

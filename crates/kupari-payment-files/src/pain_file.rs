@@ -1,5 +1,6 @@
 //! The transactions of an ISO 20022 CustomerCreditTransferInitiation, pain.001.
 
+mod outline;
 mod parties;
 mod remittance;
 #[cfg(test)]
@@ -10,14 +11,15 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::tz::TimeZone;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::Timestamp;
-use roxmltree::{Document, Node, ParsingOptions};
+use roxmltree::Node;
 
+use self::outline::{Group, Outline};
 use self::parties::{check_debtor, find_creditor};
 use self::remittance::{RemittanceFields, read_remittance, record_invoices};
 pub use self::xml::find_declared_encoding;
 use self::xml::{
-    find_element, find_text, iter_children, join_text_nodes, list_texts, parse_xml_amount,
-    parse_xml_time, require_text,
+    find_element, find_text, join_text_nodes, list_texts, parse_xml_amount, parse_xml_time,
+    require_text,
 };
 use super::validate::{Cells, Validator};
 
@@ -29,9 +31,6 @@ const PLACEHOLDER_ID: &str = "NOTPROVIDED";
 /// The metadata key of a row's date that is not its `process_after`. Rows that differ only in
 /// that date thus conflict.
 pub const REQUESTED_TIME_KEY: &str = "requested_execution_time";
-/// Bounds memory. The largest file has about half as many nodes if it is indented.
-const MAX_NODE_COUNT: u32 = 30_000_000;
-const MAX_ATTRIBUTE_COUNT: u32 = 64;
 
 /// Returns whether `text` is XML rather than CSV.
 pub fn is_xml(text: &str) -> bool {
@@ -41,39 +40,25 @@ pub fn is_xml(text: &str) -> bool {
 /// Passes each transaction of `text` to `validator`. Fails only if the file as a whole is unusable.
 /// Dates and times without an offset are in `zone`.
 pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Result<()> {
-    let options = ParsingOptions {
-        nodes_limit: MAX_NODE_COUNT,
-        attributes_limit: MAX_ATTRIBUTE_COUNT,
-        namespaces_limit: MAX_ATTRIBUTE_COUNT,
-        ..ParsingOptions::default()
-    };
-    let document = Document::parse_with_options(text, options).context("invalid XML")?;
-    let message = find_message(&document)?;
-    let header = find_element(message, "GrpHdr")?.context("GrpHdr is missing")?;
-    let mut reader = Reader {
-        validator,
-        message_id: require_text(header, "MsgId")?,
-        line_starts: text.match_indices('\n').map(|(index, _)| index + 1).collect(),
-        zone,
-    };
-    require_text(header, "NbOfTxs")?;
+    let outline = Outline::new(text)?;
+    outline.extract_root()?.visit_element(|root| {
+        let header = find_element(find_message(root)?, "GrpHdr")?.context("GrpHdr is missing")?;
+        let message_id = require_text(header, "MsgId")?;
+        let mut reader = Reader { validator, message_id, line: 0, zone };
+        require_text(header, "NbOfTxs")?;
 
-    let mut totals = Totals::default();
-    for group in iter_children(message, "PmtInf") {
-        let result = reader.read_group(group);
-        let options = reader.report_error(group, result).unwrap_or_default();
-        let mut group_totals = Totals::default();
-        for transaction in iter_children(group, "CdtTrfTxInf") {
-            let result = reader.read_transaction(transaction, totals.count + 1, options);
-            let amount = reader.report_error(transaction, result);
-            totals.add_transaction(amount);
-            group_totals.add_transaction(amount);
+        let mut totals = Totals::default();
+        for group in &outline.groups {
+            let fragment = outline.extract_group(group)?;
+            fragment.visit_element(|element| {
+                reader.read_transactions(&outline, group, element, &mut totals)
+            })??;
         }
-        reader.check_totals(group, &group_totals);
-    }
-    ensure!(totals.count > 0, "the file has no PmtInf with a CdtTrfTxInf");
-    reader.check_totals(header, &totals);
-    Ok(())
+        ensure!(totals.count > 0, "the file has no PmtInf with a CdtTrfTxInf");
+        reader.line = outline.header_line;
+        reader.check_totals(header, &totals);
+        Ok(())
+    })?
 }
 
 #[derive(Default)]
@@ -123,23 +108,45 @@ struct Options {
 struct Reader<'a> {
     validator: &'a mut Validator,
     message_id: String,
-    /// The offset of each line after the first.
-    line_starts: Vec<usize>,
+    /// The line of the element that is being read.
+    line: u64,
     zone: &'a TimeZone,
 }
 
 impl Reader<'_> {
-    fn get_line(&self, element: Node) -> u64 {
-        1 + self.line_starts.partition_point(|&start| start <= element.range().start) as u64
-    }
-
-    fn report_error<T>(&mut self, element: Node, result: Result<T>) -> Option<T> {
-        result.map_err(|error| self.validator.add_error(self.get_line(element), error)).ok()
+    fn report_error<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.validator.add_error(self.line, error)).ok()
     }
 
     fn check_totals(&mut self, element: Node, totals: &Totals) {
-        self.report_error(element, totals.check_count(element));
-        self.report_error(element, totals.check_sum(element));
+        self.report_error(totals.check_count(element));
+        self.report_error(totals.check_sum(element));
+    }
+
+    /// Reads `group`, whose `element` lacks its transactions, and adds those to `totals`.
+    fn read_transactions(
+        &mut self,
+        outline: &Outline,
+        group: &Group,
+        element: Node,
+        totals: &mut Totals,
+    ) -> Result<()> {
+        self.line = group.part.line;
+        let result = self.read_group(element);
+        let options = self.report_error(result).unwrap_or_default();
+        let mut group_totals = Totals::default();
+        for transaction in outline.get_transactions(group) {
+            self.line = transaction.line;
+            let fragment = outline.extract_transaction(group, transaction)?;
+            let result = fragment
+                .visit_element(|it| self.read_transaction(it, totals.count + 1, options))?;
+            let amount = self.report_error(result);
+            totals.add_transaction(amount);
+            group_totals.add_transaction(amount);
+        }
+        self.line = group.part.line;
+        self.check_totals(element, &group_totals);
+        Ok(())
     }
 
     fn read_group(&mut self, group: Node) -> Result<Options> {
@@ -148,7 +155,7 @@ impl Reader<'_> {
             ensure!(is_transfer, "PmtMtd is {method:?}, but only transfers are supported");
         }
         if let Some(warning) = check_debtor(group, self.validator)? {
-            self.validator.add_warning(self.get_line(group), warning);
+            self.validator.add_warning(self.line, warning);
         }
         self.read_options(group, Options::default())
     }
@@ -202,20 +209,20 @@ impl Reader<'_> {
         if has_document_amounts {
             let warning =
                 "the payee will receive only the total, and not each document's RfrdDocAmt";
-            self.validator.add_warning(self.get_line(transaction), warning);
+            self.validator.add_warning(self.line, warning);
         }
         if let Some(first) = omitted_items.first() {
             let count = omitted_items.len();
             let warning = format!(
                 "the payee will not receive {count} remittance items from {first:?} on, which exceed the memo"
             );
-            self.validator.add_warning(self.get_line(transaction), warning);
+            self.validator.add_warning(self.line, warning);
         }
         let [reference, _, invoice, ..] = &texts;
         if !has_own_id && reference.is_empty() && invoice.is_empty() {
             let cause =
                 "has no EndToEndId, reference or invoice, so another MsgId may have paid it";
-            self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
+            self.validator.add_suspect_line(self.line, &id, cause);
         }
         if let count @ 1.. = record_invoices(&texts, &listed_invoices, &mut metadata) {
             bail!(
@@ -235,21 +242,19 @@ impl Reader<'_> {
             metadata: metadata.iter().map(|(key, value)| (&**key, &**value)).collect(),
             ..Cells::default()
         };
-        self.validator.add_row(self.get_line(transaction), &cells);
+        self.validator.add_row(self.line, &cells);
         Ok(amount)
     }
 }
 
-/// Returns the only credit transfer initiation of `document`. Versions and national variants differ
+/// Returns the only credit transfer initiation below `root`. Versions and national variants differ
 /// in their namespaces and envelopes, but agree on the meaning of the elements that are read.
-fn find_message<'a, 'i>(document: &'a Document<'i>) -> Result<Node<'a, 'i>> {
+fn find_message<'a, 'i>(root: Node<'a, 'i>) -> Result<Node<'a, 'i>> {
     let is_message = |node: &Node| MESSAGE_NAMES.contains(&node.tag_name().name());
-    let mut messages = document.descendants().filter(is_message);
-    let message = messages.next().with_context(|| {
-        let namespace = document.root_element().tag_name().namespace().unwrap_or_default();
+    let message = root.descendants().find(is_message).with_context(|| {
+        let namespace = root.tag_name().namespace().unwrap_or_default();
         format!("the file is not pain.001: it has no CstmrCdtTrfInitn, and its namespace is {namespace:?}")
     })?;
-    ensure!(messages.next().is_none(), "the file has several messages; send each alone");
     let namespace = message.tag_name().namespace().unwrap_or_default();
     ensure!(
         namespace.is_empty() || NAMESPACE_PARTS.iter().any(|part| namespace.contains(part)),

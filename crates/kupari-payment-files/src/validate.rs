@@ -10,9 +10,13 @@ use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::{PaymentOptions, is_path_safe};
 use kupari_types::text::normalize_text;
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS, format_account_id};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::Row;
 use super::amount::{parse_amount, strip_currency};
+use super::{MAX_ROW_COUNT, Row};
+
+/// The number of errors or warnings whose texts are kept.
+pub const MAX_MESSAGE_COUNT: usize = 100;
 
 /// The text of one row. An absent column is empty.
 #[derive(Default)]
@@ -37,8 +41,12 @@ pub struct Validator {
     pub rows: Vec<Row>,
     /// For each invoice of a row that pays several, that row's index, and the row with that invoice.
     pub invoice_rows: Vec<(usize, Row)>,
+    /// The first [`MAX_MESSAGE_COUNT`] of `error_count`.
     pub errors: Vec<String>,
+    pub error_count: usize,
+    /// The first [`MAX_MESSAGE_COUNT`] of `warning_count`.
     pub warnings: Vec<String>,
+    pub warning_count: usize,
     /// The line of each row whose repeat no check could recognize. Each has a
     /// warning. The key is the row's id, because one line of XML may have many rows.
     pub suspect_lines: HashMap<String, u64>,
@@ -54,7 +62,8 @@ pub struct Validator {
     pub has_stable_ids: bool,
     /// The keys are the names and the account ids, which are unique in lower case.
     names_by_lowercase: HashMap<String, String>,
-    lines_by_id: HashMap<String, u64>,
+    /// The keys are 128-bit hashes of the normalized ids.
+    lines_by_id: HashMap<[u8; 16], u32>,
 }
 
 impl Validator {
@@ -71,7 +80,9 @@ impl Validator {
             rows: Vec::new(),
             invoice_rows: Vec::new(),
             errors: Vec::new(),
+            error_count: 0,
             warnings: Vec::new(),
+            warning_count: 0,
             suspect_lines: HashMap::new(),
             payer: payer.to_owned(),
             currency,
@@ -85,16 +96,26 @@ impl Validator {
     }
 
     pub fn add_warning(&mut self, line: u64, warning: impl fmt::Display) {
-        self.warnings.push(format!("line {line}: {warning}"));
+        self.push_warning(format_args!("line {line}: {warning}"));
+    }
+
+    fn push_warning(&mut self, warning: fmt::Arguments<'_>) {
+        self.warning_count += 1;
+        if self.warning_count <= MAX_MESSAGE_COUNT {
+            self.warnings.push(warning.to_string());
+        }
     }
 
     pub fn add_suspect_line(&mut self, line: u64, id: &str, cause: impl fmt::Display) {
         self.suspect_lines.insert(id.to_owned(), line);
-        self.warnings.push(format!("line {line} {cause}"));
+        self.push_warning(format_args!("line {line} {cause}"));
     }
 
     pub fn add_error(&mut self, line: u64, error: impl fmt::Display) {
-        self.errors.push(format!("line {line}: {error:#}"));
+        self.error_count += 1;
+        if self.error_count <= MAX_MESSAGE_COUNT {
+            self.errors.push(format!("line {line}: {error:#}"));
+        }
     }
 
     /// Adds the row to `rows`, or an error for each of its invalid fields to `errors`.
@@ -116,11 +137,17 @@ impl Validator {
                 return errors.into_iter().flatten().for_each(|error| self.add_error(line, error));
             }
         };
+        if self.invoice_rows.len() + cells.listed_invoices.len() > MAX_ROW_COUNT {
+            return self.add_error(
+                line,
+                format!("the file lists more than {MAX_ROW_COUNT} invoices; split it"),
+            );
+        }
         for invoice in cells.listed_invoices.iter().cloned() {
             let payment = NewPayment { invoice, ..payment.clone() };
-            self.invoice_rows.push((self.rows.len(), Row { line, payment }));
+            self.invoice_rows.push((self.rows.len(), Row::new(line, &payment)));
         }
-        self.rows.push(Row { line, payment });
+        self.rows.push(Row::new(line, &payment));
     }
 
     /// Returns the registered name of the member that `text` names.
@@ -164,7 +191,10 @@ impl Validator {
             is_path_safe(id.trim_matches('/')),
             "id must not be {id:?}, which a URL path cannot carry"
         );
-        match self.lines_by_id.insert(normalize_text(id).into_owned(), line) {
+        match self
+            .lines_by_id
+            .insert(xxh3_128(normalize_text(id).as_bytes()).to_le_bytes(), line as u32)
+        {
             Some(previous) => bail!("id {id:?} is also on line {previous}"),
             None => Ok(()),
         }

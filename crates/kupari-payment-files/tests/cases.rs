@@ -30,14 +30,9 @@ fn read_payments(text: &str, profile: &Profile, template: NewPayment) -> Result<
     let members =
         (0..4).map(|index| Member { name: format!("member-{index}"), ..Member::default() });
     let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
-    csv_file::read_rows(
-        &decode_file(text.as_bytes(), None)?,
-        profile,
-        &mut validator,
-        &NOW.parse()?,
-    )?;
+    csv_file::read_rows(&decode_file(text.into(), None)?, profile, &mut validator, &NOW.parse()?)?;
     ensure!(validator.errors.is_empty(), "{}", validator.errors.join("; "));
-    Ok(validator.rows.into_iter().map(|row| row.payment).collect())
+    Ok(validator.rows.into_iter().map(|row| row.to_payment()).collect())
 }
 
 /// Returns the sums that are due at once and later.
@@ -215,8 +210,7 @@ fn answers_complete_a_profile_that_reads_the_next_file() {
 
 #[test]
 fn utf8_file_is_refused_under_another_encoding() {
-    let error =
-        decode_file("id,payee,amount\nMüller-7,member-1,5.00\n".as_bytes(), Some(WINDOWS_1252));
+    let error = decode_file("id,payee,amount\nMüller-7,member-1,5.00\n".into(), Some(WINDOWS_1252));
     assert!(error.unwrap_err().to_string().contains("the file is UTF-8"));
 }
 

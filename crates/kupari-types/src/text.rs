@@ -109,7 +109,7 @@ pub fn iter_spellings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
 
 /// The offsets in [`simplify_text`], modulo 64, at which punctuation separates two digits. White
 /// space does not count, because long numbers are printed in groups of various sizes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PunctuationMask(u64);
 
 impl PunctuationMask {

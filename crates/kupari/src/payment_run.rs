@@ -1,7 +1,9 @@
 //! Payment runs: the validation of a whole file, its submission and its result file.
 
+mod checks;
 mod duplicates;
 mod input;
+mod messages;
 mod preview;
 mod results;
 mod rollback;
@@ -13,19 +15,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{NewPayment, PaymentCheck, Status};
+use kupari_client::api::{NewPayment, Status};
 use kupari_client::{MemberClient, NodeClient};
 use kupari_files::table::read_bytes;
 use kupari_payment_files::{Row, Validator, decode_file, pain_file};
 
+use self::checks::{RowCheck, check_rows};
 use self::duplicates::{DuplicateArgs, find_duplicates};
+use self::messages::print_messages;
 use self::preview::Preview;
 pub use self::results::read_unpaid_ids;
 use self::results::{ResultFile, Summary};
 pub use self::submit::{Accepted, interpret_replayed};
 
-/// The number of errors or warnings that are printed in full.
-const MAX_PRINTED_MESSAGES: usize = 100;
 const RESULT_EXTENSION: &str = "result.csv";
 const INPUT_EXTENSIONS: [&str; 4] = ["csv", "tsv", "txt", "xml"];
 
@@ -81,7 +83,7 @@ pub async fn execute_run(
 ) -> Result<()> {
     let path = args.file.as_deref().context("--file is required")?;
     let text = read_bytes(path)
-        .and_then(|bytes| decode_file(&bytes, args.encoding))
+        .and_then(|bytes| decode_file(bytes, args.encoding))
         .with_context(|| format!("cannot read {}", path.display()))?;
     let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
     if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
@@ -98,35 +100,33 @@ pub async fn execute_run(
             .with_context(|| path.display().to_string())?;
     let (is_xml, has_date_column) = (pain_file::is_xml(&text), validator.has_date_column);
     let has_stable_ids = args.duplicates.stable_ids || validator.has_stable_ids;
-    let Validator { mut rows, invoice_rows, errors, warnings, suspect_lines, template, .. } =
-        validator;
-    print_messages("error", &errors);
+    drop(text);
+    let error_count = validator.error_count;
+    print_messages("error", &validator.errors, error_count);
     ensure!(
-        errors.is_empty(),
-        "{} is invalid (error count: {}); nothing was submitted",
-        path.display(),
-        errors.len()
+        error_count == 0,
+        "{} is invalid (error count: {error_count}); nothing was submitted",
+        path.display()
     );
-    print_messages("warning", &warnings);
+    print_messages("warning", &validator.warnings, validator.warning_count);
+    // The braces free the validator's other fields.
+    let Validator { mut rows, invoice_rows, suspect_lines, template, .. } = { validator };
 
-    let mut checks = preview::check_rows(client, &rows).await?;
-    let has_row_counts = duplicates::restore_row_counts(&mut rows, &checks);
-    if (is_xml || has_date_column)
-        && preview::restore_submitted_options(&mut rows, &checks, &template, is_xml)
-        || has_row_counts
-    {
-        checks = preview::check_rows(client, &rows).await?;
-    }
-    print_messages("warning", &preview::take_limit_errors(&rows, &mut checks));
-    print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
+    let (checks, warnings) = check_rows(client, &mut rows, |payment, check| {
+        duplicates::restore_row_count(payment, check)
+            | ((is_xml || has_date_column)
+                && preview::restore_submitted_options(payment, check, &template, is_xml))
+    })
+    .await?;
+    warnings.print("warning");
     let (mut duplicates, invoice_groups) =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
     duplicates::record_row_counts(&mut rows, &checks, &invoice_groups);
     duplicates::add_unidentified_rows(&mut duplicates, &rows, &checks, &suspect_lines);
-    print_messages("warning", &Vec::from_iter(duplicates.values().cloned()));
+    duplicates.print("warning");
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     let result_encoding = args.encoding.unwrap_or(UTF_8);
-    let preview = Preview::new(payer, currency, &rows, &checks, duplicates.len());
+    let preview = Preview::new(payer, currency, &rows, &checks, duplicates.count_rows());
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
     {
@@ -193,30 +193,21 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
 
 fn reject_rolled_back_rows(
     rows: &[Row],
-    checks: &[PaymentCheck],
+    checks: &[RowCheck],
     result_path: &Path,
     encoding: &'static Encoding,
 ) -> Result<()> {
     let unpaid_ids = read_unpaid_ids(result_path, encoding)
         .with_context(|| format!("cannot read the earlier results in {}", result_path.display()))?;
     let errors = rollback::describe_rolled_back_rows(rows, checks, &unpaid_ids);
-    print_messages("error", &errors);
+    errors.print("error");
     ensure!(
-        errors.is_empty(),
+        errors.count_rows() == 0,
         "the member was rolled back, and cannot know whether {} of these payments were cancelled; \
          nothing was submitted. Delete the rows that must not be paid, and pass --confirm-rolled-back",
-        errors.len()
+        errors.count_rows()
     );
     Ok(())
-}
-
-fn print_messages(severity: &str, messages: &[String]) {
-    for message in messages.iter().take(MAX_PRINTED_MESSAGES) {
-        eprintln!("{severity}: {message}");
-    }
-    if messages.len() > MAX_PRINTED_MESSAGES {
-        eprintln!("{severity}: and {} more", messages.len() - MAX_PRINTED_MESSAGES);
-    }
 }
 
 fn confirm_run() -> Result<()> {

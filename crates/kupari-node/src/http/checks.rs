@@ -260,8 +260,9 @@ fn add_duplicates(api: &Api, rows: Vec<CheckedRow>, matches: &Matches) -> Vec<Pa
     file_rows.sort_by_key(|&(index, _)| {
         (rows[index].own_payment.is_none(), !rows[index].probes.is_empty())
     });
-    let submitted = (rows.iter().enumerate())
-        .filter_map(|(index, row)| Some((index, row.own_payment.as_ref()?.get_metadata())));
+    let submitted = (rows.iter().enumerate()).filter_map(|(index, row)| {
+        Some((index, InvoiceGroups::parse_row_count(row.own_payment.as_ref()?.get_metadata())))
+    });
     let added_rows = InvoiceGroups::new(&file_rows).find_added_rows(submitted).into_iter();
     let mut file_duplicates = HashMap::<_, _>::from_iter(
         added_rows.map(|(index, other_index)| (index, (DuplicateCriterion::Invoice, other_index))),

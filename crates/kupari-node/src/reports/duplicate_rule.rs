@@ -14,6 +14,7 @@ mod invoice_groups;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
 
 use borsh::BorshSerialize;
 use kupari_client::api::{DuplicateCriterion as Criterion, PaymentStatus};
@@ -25,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::date_format::list_date_traits;
 pub use self::invoice_groups::{INVOICE_ROW_COUNT_KEY, InvoiceGroups};
 use super::Fingerprint;
-use super::fingerprint::FingerprintMap;
+use super::fingerprint::FingerprintTable;
 use super::invoice_list::{
     find_labelled_invoice, list_creditor_references, list_invoices, list_labelled_invoices,
     list_likely_memo_invoices, mask_digits, split_invoice_field,
@@ -197,34 +198,59 @@ impl Probe {
     }
 }
 
-/// Compares the rows of one file. Each element of `rows` has a row's index, which repeats if the row
-/// pays several invoices. Maps the index of each row that repeats a preceding one to that row's index.
-pub fn find_file_duplicates(
-    rows: &[(usize, PaymentFields<'_>)],
-) -> HashMap<usize, (Criterion, usize)> {
-    let (mut groups, mut format_counts) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, u32>::new());
-    for row @ (_, payment) in rows {
-        let [_, _, invoice, shipment, leg] = payment.texts;
-        // A file may divide an invoice among shipments and legs.
-        groups.entry((payment.payee, [shipment, leg].map(simplify_text))).or_default().push(row);
-        *format_counts.entry(mask_digits(invoice)).or_default() += 1;
+/// A row of a payment file. A row that pays several invoices has one for each, with the same index.
+pub trait FileRow {
+    /// Returns the row's index in its file.
+    fn index(&self) -> usize;
+    /// Returns what the rule compares.
+    fn get_fields(&self) -> PaymentFields<'_>;
+}
+
+impl FileRow for (usize, PaymentFields<'_>) {
+    fn index(&self) -> usize {
+        self.0
     }
+
+    fn get_fields(&self) -> PaymentFields<'_> {
+        PaymentFields { ..self.1 }
+    }
+}
+
+/// Compares the rows of one file. Maps the index of each row that repeats a preceding one to that row's index.
+pub fn find_file_duplicates(rows: &[impl FileRow]) -> HashMap<usize, (Criterion, usize)> {
+    // The keys are hashes, because a file may have a million different values.
+    let hasher = RandomState::new();
+    let hash_format = |payment: &PaymentFields| hasher.hash_one(mask_digits(payment.texts[2]));
+    let (mut grouped_positions, mut format_counts) =
+        (Vec::with_capacity(rows.len()), HashMap::<_, u32>::new());
+    for (position, payment) in rows.iter().map(FileRow::get_fields).enumerate() {
+        let [_, _, _, shipment, leg] = payment.texts;
+        // A file may divide an invoice among shipments and legs.
+        grouped_positions
+            .push((hasher.hash_one((payment.payee, [shipment, leg].map(simplify_text))), position));
+        *format_counts.entry(hash_format(&payment)).or_default() += 1;
+    }
+    grouped_positions.sort_unstable();
+    let list_probes = |position: usize, side| {
+        let payment = rows[position].get_fields();
+        let has_unique_format = format_counts[&hash_format(&payment)] == 1;
+        Collector::collect(&payment, side, Scope::File { has_unique_format })
+    };
     let mut duplicates = HashMap::new();
-    for group in groups.into_values().filter(|group| group.len() > 1) {
-        let mut recorded = FingerprintMap::default();
-        for (index, payment) in group {
-            let [_, _, invoice, ..] = payment.texts;
-            let scope =
-                Scope::File { has_unique_format: format_counts[&mask_digits(invoice)] == 1 };
-            let matches = (Collector::collect(payment, Side::Probe, scope).into_iter())
-                .filter_map(|probe| {
-                    Some((probe.criterion, *recorded.find_match(probe.fingerprint)?))
-                })
-                .filter(|(_, other_index)| other_index != index);
-            duplicates.extend(matches.min().map(|duplicate| (*index, duplicate)));
-            for probe in Collector::collect(payment, Side::Record, scope) {
-                recorded.insert(probe.fingerprint, *index);
-            }
+    for group in grouped_positions.chunk_by(|a, b| a.0 == b.0).filter(|group| group.len() > 1) {
+        let recorded = FingerprintTable::from_iter(group.iter().flat_map(|&(_, position)| {
+            list_probes(position, Side::Record)
+                .into_iter()
+                .map(move |probe| (probe.fingerprint, position))
+        }));
+        for &(_, position) in group {
+            let index = rows[position].index();
+            let matches = list_probes(position, Side::Probe).into_iter().filter_map(|probe| {
+                let other =
+                    recorded.find_first_match(probe.fingerprint).filter(|&it| it < position)?;
+                Some((probe.criterion, rows[other].index())).filter(|&(_, it)| it != index)
+            });
+            duplicates.extend(matches.min().map(|duplicate| (index, duplicate)));
         }
     }
     duplicates

@@ -57,6 +57,29 @@ impl<T> FingerprintMap<T> {
     }
 }
 
+/// Like a [`FingerprintMap`] of positions that are inserted in increasing order, in a third of the memory.
+pub(super) struct FingerprintTable(Vec<(Fingerprint, usize)>);
+
+impl FromIterator<(Fingerprint, usize)> for FingerprintTable {
+    fn from_iter<I: IntoIterator<Item = (Fingerprint, usize)>>(entries: I) -> Self {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_unstable_by_key(|&(fingerprint, position)| {
+            (fingerprint.hash, fingerprint.mask, position)
+        });
+        entries.dedup_by_key(|&mut (fingerprint, _)| fingerprint);
+        Self(entries)
+    }
+}
+
+impl FingerprintTable {
+    /// Returns the lowest position whose fingerprint matches `fingerprint`.
+    pub fn find_first_match(&self, fingerprint: Fingerprint) -> Option<usize> {
+        let start = self.0.partition_point(|(it, _)| it.hash < fingerprint.hash);
+        let entries = self.0[start..].iter().take_while(|(it, _)| it.hash == fingerprint.hash);
+        entries.filter(|(it, _)| it.mask.is_compatible(fingerprint.mask)).map(|&(_, it)| it).min()
+    }
+}
+
 /// Selects the payments with any of several ids or fingerprints, in one pass over the index.
 #[derive(Debug, Default)]
 pub struct PaymentSelector {

@@ -43,9 +43,9 @@ fn every_variant_and_every_spelling_of_an_amount_give_the_same_rows() {
     ] {
         let validator = validate_text(&text).unwrap();
         assert_eq!(validator.errors, [""; 0], "{text}");
-        let payments = validator.rows.iter().map(|row| &row.payment);
+        let payments = validator.rows.iter();
         let fields = payments.map(|payment| {
-            (&*payment.id, &*payment.payee, payment.amount_minor, &*payment.reference)
+            (payment.id(), payment.payee(), payment.amount_minor, payment.list_texts()[0])
         });
         assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
     }
@@ -80,7 +80,7 @@ fn remittance_fills_each_field_and_drops_no_text() {
         ),
     ] {
         let text = FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &remittance);
-        let it = validate_text(&text).unwrap().rows.remove(0).payment;
+        let it = validate_text(&text).unwrap().rows.remove(0).to_payment();
         assert_eq!([it.reference, it.memo, it.invoice, it.shipment, it.leg], expected);
     }
 }
@@ -126,7 +126,7 @@ fn invalid_element_is_reported_with_its_line() {
 fn read_first_payment(text: &str) -> NewPayment {
     let mut validator = validate_text(text).unwrap();
     assert_eq!(validator.errors, [""; 0], "{text}");
-    validator.rows.remove(0).payment
+    validator.rows.remove(0).to_payment()
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn process_after_can_only_delay_the_execution_date() {
     {
         let template = NewPayment { process_after: time.parse().ok(), ..NewPayment::default() };
         let rows = validate_with_template(FILE, template).unwrap().rows;
-        assert_eq!(rows[0].payment.process_after, Some(expected.parse().unwrap()), "{time}");
+        assert_eq!(rows[0].to_payment().process_after, Some(expected.parse().unwrap()), "{time}");
     }
 }
 
@@ -162,7 +162,9 @@ fn priority_of_a_transaction_overrides_that_of_its_group() {
         .replace("</PmtMtd>", "</PmtMtd><PmtTpInf><InstrPrty>HIGH</InstrPrty></PmtTpInf>")
         .replacen("</PmtId>", "</PmtId><PmtTpInf><InstrPrty>NORM</InstrPrty></PmtTpInf>", 1);
     let rows = validate_text(&text).unwrap().rows;
-    assert!(rows.iter().map(|row| row.payment.priority).eq([Priority::Normal, Priority::High]));
+    assert!(
+        rows.iter().map(|row| row.to_payment().priority).eq([Priority::Normal, Priority::High])
+    );
 }
 
 #[test]
@@ -260,7 +262,7 @@ fn every_listed_invoice_is_recognized_or_the_row_is_refused() {
         if is_refused {
             continue;
         }
-        let NewPayment { id, reference, memo, metadata, .. } = file.rows.remove(0).payment;
+        let NewPayment { id, reference, memo, metadata, .. } = file.rows.remove(0).to_payment();
         let texts = [&*reference, &memo, "", "", ""].map(str::to_owned);
         let recognized = list_invoices(&Remittance::from_texts(id, texts), &metadata);
         assert!(numbers.iter().all(|number| recognized.contains(number)));
@@ -282,7 +284,7 @@ fn format_block(code: &str, number: &str, reference: &str) -> String {
 
 fn parse_remittance(xml: &str) -> RemittanceFields {
     let text = format!("<CdtTrfTxInf><RmtInf>{xml}</RmtInf></CdtTrfTxInf>");
-    read_remittance(Document::parse(&text).unwrap().root_element()).unwrap()
+    read_remittance(roxmltree::Document::parse(&text).unwrap().root_element()).unwrap()
 }
 
 #[test]
@@ -346,14 +348,15 @@ fn truncated_account_id_never_pays_another_member() {
             Validator::new("member-0", Currency::DEFAULT, members.into(), NewPayment::default());
         let text = FILE.replace("member-1", account_id).replace("Pori Warehouse", name);
         read_rows(&text, &mut validator, &TimeZone::UTC).unwrap();
-        let payee = validator.errors.is_empty().then(|| &*validator.rows[0].payment.payee);
+        let payee = validator.errors.is_empty().then(|| validator.rows[0].payee());
         assert_eq!(payee, expected, "{account_id} {name}: {:?}", validator.errors);
     }
 }
 
 #[test]
 fn fuzz_pain_file() {
-    let sum_amounts = |file: &Validator| file.rows.iter().map(|row| row.payment.amount_minor).sum();
+    let sum_amounts =
+        |file: &Validator| file.rows.iter().map(|row| row.to_payment().amount_minor).sum();
     let expected: u64 = sum_amounts(&validate_text(FILE).unwrap());
     for text in kupari_types::testing::iter_text_mutations(FILE) {
         // The control sum catches any change to an amount.
@@ -374,4 +377,28 @@ fn unusable_file_names_the_cause() {
         let error = format!("{:#}", validate_text(&text).err().expect(expected));
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn abnormal_structure_is_refused_before_it_is_parsed() {
+    let insert = |tag: &str, text: String| FILE.replacen(tag, &format!("{text}{tag}"), 1);
+    for (text, expected) in [
+        (insert("<PmtInf>", "<a>".repeat(300)), "nested more than 256 deep"),
+        (insert("<PmtInf>", "<a/>".repeat(2 << 20)), "too many elements"),
+        (insert("</CdtTrfTxInf>", " ".repeat(5 << 20)), "the element exceeds 4194304 bytes"),
+        (insert("</PmtInf>", "<CdtTrfTxInf/>".repeat(1_000_000)), "exceeds 1000000 transactions"),
+        (insert("</CdtTrfTxInf>", "&unknown;".to_owned()), "invalid XML in the element on line"),
+    ] {
+        let error = format!("{:#}", validate_text(&text).err().unwrap());
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn white_space_and_comments_between_transactions_count_toward_no_limit() {
+    let filler = format!("</CdtTrfTxInf><!-- -->{}<CdtTrfTxInf/>", "\n".repeat(5 << 20));
+    let original_line = validate_text(FILE).unwrap().rows[0].line;
+    let validator = validate_text(&FILE.replacen("</CdtTrfTxInf>", &filler, 1)).unwrap();
+    assert_eq!(validator.rows[0].line, original_line);
+    assert!(validator.rows[1].line > 5 << 20);
 }

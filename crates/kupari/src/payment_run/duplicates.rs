@@ -2,21 +2,23 @@
 
 mod history;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use kupari_client::MemberClient;
-use kupari_client::api::{DuplicateCriterion, PaymentCheck};
+use kupari_client::api::{DuplicateCriterion, NewPayment, PaymentCheck};
 use kupari_files::table::read_text;
-use kupari_node::reports::{INVOICE_ROW_COUNT_KEY, InvoiceGroups, find_file_duplicates};
+use kupari_node::reports::{
+    FileRow, INVOICE_ROW_COUNT_KEY, InvoiceGroups, PaymentFields, find_file_duplicates,
+};
 use kupari_protocol::api::PaymentOptions;
 use kupari_types::text::normalize_text;
 
-use self::history::{HistorySearch, PayeeNumbers, may_be_paid};
+use self::history::{HistorySearch, PayeeNumbers};
 use super::Row;
-use super::preview::{check_rows, describe_payment};
-use super::rollback::is_hold;
+use super::checks::{RowCheck, check_rows};
+use super::messages::RowMessages;
 
 /// The options of `kupari pay --file` about likely duplicates.
 #[derive(clap::Args)]
@@ -38,8 +40,23 @@ pub struct DuplicateArgs {
     pub stable_ids: bool,
 }
 
-/// The warning about each likely duplicate, by its index among the file's rows.
-pub type Duplicates = BTreeMap<usize, String>;
+/// A row, or its copy for one of several invoices that it pays.
+struct Entry<'a> {
+    index: usize,
+    row: &'a Row,
+    check: &'a RowCheck,
+    payees: &'a PayeeNumbers<'a>,
+}
+
+impl FileRow for Entry<'_> {
+    fn index(&self) -> usize {
+        self.index
+    }
+
+    fn get_fields(&self) -> PaymentFields<'_> {
+        self.payees.get_fields(self.row)
+    }
+}
 
 /// Returns the likely duplicates among the `rows` that the run would pay. `checks` are those of `rows`.
 /// `invoice_rows` has a copy of a row, with its index, for each of several invoices that it pays.
@@ -47,42 +64,49 @@ pub type Duplicates = BTreeMap<usize, String>;
 pub async fn find_duplicates(
     client: &MemberClient,
     rows: &[Row],
-    checks: &[PaymentCheck],
+    checks: &[RowCheck],
     invoice_rows: Vec<(usize, Row)>,
     has_stable_ids: bool,
-) -> Result<(Duplicates, InvoiceGroups)> {
+) -> Result<(RowMessages, InvoiceGroups)> {
     use DuplicateCriterion::{Cancelled, Content, Id, Invoice, Reference};
-    let (invoice_indexes, invoice_rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
-    let invoice_checks = check_rows(client, &invoice_rows).await?;
+    let mut duplicates = RowMessages::default();
+    if !checks.iter().any(RowCheck::is_payable) {
+        return Ok((duplicates, InvoiceGroups::default()));
+    }
+    let (invoice_indexes, mut invoice_rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    let (invoice_checks, _) = check_rows(client, &mut invoice_rows, |_, _| false).await?;
     let invoice_entries = invoice_indexes.into_iter().zip(invoice_rows.iter().zip(&invoice_checks));
-    let mut entries = Vec::from_iter(rows.iter().zip(checks).enumerate().chain(invoice_entries));
-    entries.retain(|&(index, _)| {
-        checks[index].error.is_none() && checks[index].existing.as_deref().is_none_or(may_be_paid)
+    let payees = &PayeeNumbers::new(rows);
+    let entries = rows.iter().zip(checks).enumerate().chain(invoice_entries);
+    let mut entries =
+        Vec::from_iter(entries.map(|(index, (row, check))| Entry { index, row, check, payees }));
+    entries.retain(|&Entry { index, .. }| {
+        !checks[index].has_error && checks[index].existing.as_ref().is_none_or(|it| it.may_be_paid)
     });
     // Of two matching rows, the later one is the duplicate, so the submitted rows come first.
-    entries.sort_by_key(|&(index, _)| (is_payable(&checks[index]), index));
+    entries.sort_by_key(|&Entry { index, .. }| (checks[index].is_payable(), index));
 
-    let payees = PayeeNumbers::new(rows);
-    let fields = entries.iter().map(|&(index, (row, _))| (index, payees.get_fields(&row.payment)));
-    let mut duplicates = Duplicates::new();
-    let mut add_duplicate = |index: usize, criterion, other: String| {
-        let (Row { line, payment }, cause) = (&rows[index], describe_criterion(criterion));
-        let id = &payment.id;
-        duplicates.insert(
-            index,
-            format!("line {line} may pay the same invoice as {other}; id {id:?} {cause}"),
-        );
+    let mut add_duplicate = |index: usize, criterion, describe_other: &dyn Fn() -> String| {
+        let (line, id, cause) = (rows[index].line, rows[index].id(), describe_criterion(criterion));
+        duplicates.insert(index, || {
+            format!(
+                "line {line} may pay the same invoice as {}; id {id:?} {cause}",
+                describe_other()
+            )
+        });
     };
-    let fields = Vec::from_iter(fields);
-    let groups = InvoiceGroups::new(&fields);
-    let submitted = (checks.iter().enumerate())
-        .filter_map(|(index, check)| Some((index, &check.existing.as_ref()?.private.metadata)));
+    let groups = InvoiceGroups::new(&entries);
+    let submitted = checks.iter().enumerate().filter_map(|(index, check)| {
+        Some((index, check.existing.as_ref()?.invoice_row_count.map(|count| count as usize)))
+    });
     let added_rows = groups.find_added_rows(submitted).into_iter();
     let added_rows = added_rows.map(|(index, other_index)| (index, (Invoice, other_index)));
-    for (index, (criterion, other_index)) in added_rows.chain(find_file_duplicates(&fields)) {
-        if is_payable(&checks[index]) && !(has_stable_ids && criterion == Content) {
-            let Row { line, payment } = &rows[other_index];
-            add_duplicate(index, criterion, format!("line {line}: id {:?}", payment.id));
+    for (index, (criterion, other_index)) in added_rows.chain(find_file_duplicates(&entries)) {
+        if checks[index].is_payable() && !(has_stable_ids && criterion == Content) {
+            let other = &rows[other_index];
+            add_duplicate(index, criterion, &|| {
+                format!("line {}: id {:?}", other.line, other.id())
+            });
         }
     }
 
@@ -90,17 +114,14 @@ pub async fn find_duplicates(
     criteria.retain(|criterion| {
         !has_stable_ids || ![Reference, Id, Content, Cancelled].contains(criterion)
     });
-    entries.retain(|&(index, _)| is_payable(&checks[index]));
-    let (indexes, new_rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-    let mut search = HistorySearch::new(&payees, checks, criteria);
-    search.fetch_matches(client, &new_rows).await?;
-    for (index, (row, _)) in indexes.into_iter().zip(new_rows) {
+    entries.retain(|entry| checks[entry.index].is_payable());
+    let mut search = HistorySearch::new(payees, rows, checks, criteria);
+    search.fetch_matches(client, &entries).await?;
+    for Entry { index, row, .. } in entries {
         if let Some((criterion, earlier)) = search.find_match(row) {
-            add_duplicate(
-                index,
-                criterion,
-                format!("an earlier payment: {}", describe_payment(earlier)),
-            );
+            add_duplicate(index, criterion, &|| {
+                format!("an earlier payment: {}", earlier.describe())
+            });
         }
     }
     Ok((duplicates, groups))
@@ -108,55 +129,51 @@ pub async fn find_duplicates(
 
 /// Records the size of its group in each new row that divides an invoice, so that an interrupted run
 /// can resume. Without room in the metadata, resuming needs an override.
-pub fn record_row_counts(rows: &mut [Row], checks: &[PaymentCheck], groups: &InvoiceGroups) {
+pub fn record_row_counts(rows: &mut [Row], checks: &[RowCheck], groups: &InvoiceGroups) {
     for (index, (row, check)) in rows.iter_mut().zip(checks).enumerate() {
         if let Some(row_count) = groups.get_row_count(index).filter(|_| check.existing.is_none()) {
-            let mut options =
-                PaymentOptions { metadata: row.payment.metadata.clone(), ..<_>::default() };
+            let mut options = PaymentOptions { metadata: row.parse_metadata(), ..<_>::default() };
             options.metadata.insert(INVOICE_ROW_COUNT_KEY.to_owned(), row_count.to_string());
             if options.validate().is_ok() {
-                row.payment.metadata = options.metadata;
+                *row = Row::new(
+                    row.line,
+                    &NewPayment { metadata: options.metadata, ..row.to_payment() },
+                );
             }
         }
     }
 }
 
-/// Gives each submitted row the group size that it has recorded, so that it repeats without a
-/// conflict. Returns whether any row has changed.
-pub fn restore_row_counts(rows: &mut [Row], checks: &[PaymentCheck]) -> bool {
-    let mut has_changed = false;
-    for (row, check) in rows.iter_mut().zip(checks) {
-        let metadata = check.existing.as_ref().map(|existing| &existing.private.metadata);
-        if let Some((key, value)) = metadata.and_then(|it| it.get_key_value(INVOICE_ROW_COUNT_KEY))
-        {
-            row.payment.metadata.insert(key.clone(), value.clone());
-            has_changed = true;
-        }
-    }
-    has_changed
+/// Gives a submitted row the group size that it has recorded, so that it repeats without a
+/// conflict. Returns whether `payment` has changed.
+pub fn restore_row_count(payment: &mut NewPayment, check: &PaymentCheck) -> bool {
+    let metadata = check.existing.as_ref().map(|existing| &existing.private.metadata);
+    let Some((key, value)) = metadata.and_then(|it| it.get_key_value(INVOICE_ROW_COUNT_KEY)) else {
+        return false;
+    };
+    payment.metadata.insert(key.clone(), value.clone());
+    true
 }
 
 /// Adds the new rows whose ids are keys of `suspect_lines`, because no check could recognize their repeats.
 pub fn add_unidentified_rows(
-    duplicates: &mut Duplicates,
+    duplicates: &mut RowMessages,
     rows: &[Row],
-    checks: &[PaymentCheck],
+    checks: &[RowCheck],
     suspect_lines: &HashMap<String, u64>,
 ) {
-    for (index, (Row { line, payment }, check)) in rows.iter().zip(checks).enumerate() {
-        if check.existing.is_none() && is_payable(check) && suspect_lines.contains_key(&payment.id)
+    for (index, (row, check)) in rows.iter().zip(checks).enumerate() {
+        let (line, id) = (row.line, row.id());
+        if check.existing.is_none()
+            && check.is_payable()
+            && suspect_lines.contains_key(id)
+            && !duplicates.contains(index)
         {
-            let warning =
-                format!("line {line} cannot be checked for duplicates; its id is {:?}", payment.id);
-            duplicates.entry(index).or_insert(warning);
+            duplicates.insert(index, || {
+                format!("line {line} cannot be checked for duplicates; its id is {id:?}")
+            });
         }
     }
-}
-
-/// Returns whether a run would pay the row with `check`: it is new, or a rollback holds it.
-fn is_payable(check: &PaymentCheck) -> bool {
-    check.error.is_none()
-        && check.existing.as_ref().is_none_or(|existing| is_hold(existing.waiting_on))
 }
 
 fn describe_criterion(criterion: DuplicateCriterion) -> &'static str {
@@ -176,7 +193,7 @@ fn describe_criterion(criterion: DuplicateCriterion) -> &'static str {
 
 impl DuplicateArgs {
     /// Fails unless the options allow each of `duplicates`.
-    pub fn check_overrides(&self, rows: &[Row], duplicates: &Duplicates) -> Result<()> {
+    pub fn check_overrides(&self, rows: &[Row], duplicates: &RowMessages) -> Result<()> {
         if self.allow_duplicates {
             eprintln!(
                 "warning: --allow-duplicates is deprecated, because it allows every row; name each \
@@ -190,15 +207,15 @@ impl DuplicateArgs {
             .unwrap_or_default();
         let ids = self.allow_duplicate.iter().map(String::as_str).chain(listed_ids.lines());
         let allowed_ids: HashSet<_> = ids.map(|id| normalize_text(id.trim())).collect();
-        let mut refused_rows = (duplicates.keys().map(|&index| &rows[index]))
-            .filter(|row| !allowed_ids.contains(&normalize_text(&row.payment.id)));
-        let Some(Row { line, payment }) = refused_rows.next() else { return Ok(()) };
+        let mut refused_rows = (duplicates.iter_indexes().map(|index| &rows[index]))
+            .filter(|row| !allowed_ids.contains(&normalize_text(row.id())));
+        let Some(row @ Row { line, .. }) = refused_rows.next() else { return Ok(()) };
         bail!(
             "{} rows, from line {line} on, may pay an invoice twice; nothing was submitted. Delete them, \
              or allow each by its id, as in --allow-duplicate {:?}, or with --allow-duplicates-from FILE. \
              For recurring payments whose ids never change, pass --stable-ids",
             refused_rows.count() + 1,
-            payment.id
+            row.id()
         )
     }
 }

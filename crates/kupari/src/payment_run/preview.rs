@@ -3,65 +3,48 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::{Currency, ErrorCode, ListedPayment, NewPayment, PaymentCheck, Timestamp};
+use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
 use kupari_node::reports::{INVOICE_LIST_KEY, list_invoices};
 use kupari_payment_files::REQUESTED_TIME_KEY;
 use kupari_types::Remittance;
 use serde::Serialize;
 
 use super::Row;
-use super::submit::compute_chunk_row_count;
-
-const CONCURRENT_CHECK_COUNT: usize = 3;
-
-/// Returns the member's check of each of `rows`.
-pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<PaymentCheck>> {
-    let check_chunk = async |chunk: &[Row]| {
-        let payments = Vec::from_iter(chunk.iter().map(|row| row.payment.clone()));
-        client.call(|node| node.check_payments(&payments)).await
-    };
-    let chunks = stream::iter(rows.chunks(compute_chunk_row_count(rows)));
-    Ok(chunks.map(check_chunk).buffered(CONCURRENT_CHECK_COUNT).try_concat().await?)
-}
+use super::checks::RowCheck;
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
 /// the file said, and version 7 did not schedule a CSV row for its payment date.
 /// Restores those options in the rows that they submitted, so that they repeat without a
 /// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
 /// Also removes [`REQUESTED_TIME_KEY`] and [`INVOICE_LIST_KEY`] from the rows that an earlier version
-/// submitted without them. Returns whether any row has changed.
+/// submitted without them. Returns whether `payment` has changed.
 pub fn restore_submitted_options(
-    rows: &mut [Row],
-    checks: &[PaymentCheck],
+    payment: &mut NewPayment,
+    check: &PaymentCheck,
     template: &NewPayment,
     is_xml: bool,
 ) -> bool {
     let mut has_changed = false;
-    for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
-        let Some(existing @ ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
-        else {
-            continue;
-        };
-        has_changed |= is_xml && check.error.is_some() && restore_remittance(payment, existing);
-        let options =
-            (if is_xml { template.priority } else { payment.priority }, template.process_after);
-        if (private.priority, private.process_after) == options
-            && payment.process_after <= private.process_after.max(Some(*timestamp))
-        {
-            has_changed |= (payment.priority, payment.process_after) != options;
-            (payment.priority, payment.process_after) = options;
-        }
-        let requested_time =
-            payment.metadata.get(REQUESTED_TIME_KEY).and_then(|text| text.parse().ok());
-        let is_later_payment = requested_time > private.process_after.max(Some(*timestamp));
-        for key in [REQUESTED_TIME_KEY, INVOICE_LIST_KEY] {
-            if !private.metadata.contains_key(key) && !is_later_payment {
-                has_changed |= payment.metadata.remove(key).is_some();
-            }
+    let Some(existing @ ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
+    else {
+        return false;
+    };
+    has_changed |= is_xml && check.error.is_some() && restore_remittance(payment, existing);
+    let options =
+        (if is_xml { template.priority } else { payment.priority }, template.process_after);
+    if (private.priority, private.process_after) == options
+        && payment.process_after <= private.process_after.max(Some(*timestamp))
+    {
+        has_changed |= (payment.priority, payment.process_after) != options;
+        (payment.priority, payment.process_after) = options;
+    }
+    let requested_time =
+        payment.metadata.get(REQUESTED_TIME_KEY).and_then(|text| text.parse().ok());
+    let is_later_payment = requested_time > private.process_after.max(Some(*timestamp));
+    for key in [REQUESTED_TIME_KEY, INVOICE_LIST_KEY] {
+        if !private.metadata.contains_key(key) && !is_later_payment {
+            has_changed |= payment.metadata.remove(key).is_some();
         }
     }
     has_changed
@@ -114,13 +97,13 @@ impl Preview {
         payer: String,
         currency: Currency,
         rows: &[Row],
-        checks: &[PaymentCheck],
+        checks: &[RowCheck],
         duplicate_count: usize,
     ) -> Self {
-        let is_new = |check: &PaymentCheck| check.existing.is_none() && check.error.is_none();
+        let is_new = |check: &RowCheck| check.existing.is_none() && !check.has_error;
         let new_rows =
             || rows.iter().zip(checks).filter_map(|(row, check)| is_new(check).then_some(row));
-        let get_amount = |row: &Row| u128::from(row.payment.amount_minor);
+        let get_amount = |row: &Row| u128::from(row.amount_minor);
         let now = Some(Timestamp::now());
         Self {
             payer,
@@ -129,7 +112,7 @@ impl Preview {
             total_minor: rows.iter().map(get_amount).sum(),
             new_count: new_rows().count(),
             new_minor: new_rows().map(get_amount).sum(),
-            scheduled_count: new_rows().filter(|row| row.payment.process_after > now).count(),
+            scheduled_count: new_rows().filter(|row| row.process_after > now).count(),
             duplicate_count,
         }
     }
@@ -158,44 +141,4 @@ impl fmt::Display for Preview {
         }
         Ok(())
     }
-}
-
-/// Removes the errors about the token's limits from `checks`, and returns a warning for each. The daily
-/// limit may admit such a row at its submission, so it must count as new, and be checked for duplicates.
-pub fn take_limit_errors(rows: &[Row], checks: &mut [PaymentCheck]) -> Vec<String> {
-    let take_error = |(Row { line, .. }, check): (&Row, &mut PaymentCheck)| {
-        let problem = check.error.take_if(|problem| problem.code == ErrorCode::LimitExceeded)?;
-        Some(format!("line {line} is beyond the token's limits: {}", problem.detail))
-    };
-    rows.iter().zip(checks).filter_map(take_error).collect()
-}
-
-/// Returns a warning for each row that the run will not pay.
-pub fn describe_unpayable_rows(rows: &[Row], checks: &[PaymentCheck]) -> Vec<String> {
-    let describe_row = |(Row { line, .. }, check): (&Row, &PaymentCheck)| {
-        let earlier = check.existing.as_deref().map(describe_payment);
-        Some(match (&check.error, earlier) {
-            (None, earlier) => format!(
-                "line {line} was already submitted, and will not be paid again: {}",
-                earlier?
-            ),
-            (Some(problem), None) => format!("line {line} will not be paid: {}", problem.detail),
-            (Some(problem), Some(earlier)) => format!(
-                "line {line} will not be paid: {}, already submitted: {earlier}",
-                problem.detail
-            ),
-        })
-    };
-    rows.iter().zip(checks).filter_map(describe_row).collect()
-}
-
-pub fn describe_payment(payment: &ListedPayment) -> String {
-    let ListedPayment { currency, payee, status, timestamp, details, .. } = payment;
-    let id = payment.id.as_deref().unwrap_or_default();
-    let invoice = match details.invoice.as_str() {
-        "" => String::new(),
-        invoice => format!(", invoice {invoice:?}"),
-    };
-    let amount = format_decimal(payment.amount_minor);
-    format!("id {id:?}{invoice}, {amount} {currency} to {payee}, {status}, {timestamp:.0}")
 }

@@ -17,7 +17,7 @@ use kupari_types::text::normalize_text;
 use serde::Serialize;
 
 use super::Row;
-use super::submit::{Accepted, Outcome};
+use super::submit::{AcceptedRow, Outcome};
 use crate::output_file::OutputFile;
 
 const HEADER: [&str; 9] =
@@ -29,7 +29,7 @@ const UNKNOWN_STATUS: &str = "unknown";
 /// A spreadsheet may have saved that file again, in `encoding`. Any other file has no ids.
 pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
     let is_file = path.try_exists()? && path.metadata()?.is_file();
-    let text = if is_file { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
+    let text = if is_file { decode_text(read_bytes(path)?, encoding)? } else { String::new() };
     let is_unpaid = |text: &str| text.parse().is_ok_and(|status: PaymentStatus| !status.is_saved());
     let mut ids = HashSet::new();
     for delimiter in DELIMITERS {
@@ -71,11 +71,10 @@ impl ResultFile {
         file.write_all(BYTE_ORDER_MARK.as_bytes())?;
         let mut writer = csv::Writer::from_writer(file);
         writer.write_record(HEADER)?;
-        for (Row { line, payment: request }, outcome) in rows.iter().zip(outcomes) {
+        for (row, outcome) in rows.iter().zip(outcomes) {
             let (status, sequence, replayed, detail) = match outcome {
-                Some(Ok(Accepted { payment, replayed })) => {
-                    let detail = payment.describe_cause();
-                    (payment.status.to_string(), payment.sequence, *replayed, detail)
+                Some(Ok(AcceptedRow { status, sequence, replayed, cause, .. })) => {
+                    (status.to_string(), *sequence, *replayed, cause.as_deref().map(str::to_owned))
                 }
                 Some(Err(problem)) => {
                     ("rejected".to_owned(), None, None, Some(problem.to_string()))
@@ -83,11 +82,11 @@ impl ResultFile {
                 None => (UNKNOWN_STATUS.to_owned(), None, None, Some("repeat the run".to_owned())),
             };
             let [id, payee, reference] =
-                [&request.id, &request.payee, &request.reference].map(|text| escape_formulas(text));
-            let amount = format_decimal(request.amount_minor);
+                [row.id(), row.payee(), row.list_texts()[0]].map(escape_formulas);
+            let amount = format_decimal(row.amount_minor);
             let detail = detail.as_deref().map(escape_formulas);
             writer.serialize((
-                line, id, payee, amount, reference, status, sequence, replayed, detail,
+                row.line, id, payee, amount, reference, status, sequence, replayed, detail,
             ))?;
         }
         Ok(writer.flush()?)
@@ -131,10 +130,10 @@ impl Summary {
         let result_file = result_path.display().to_string();
         let mut summary = Self { payment_count: rows.len(), result_file, ..Self::default() };
         for (row, outcome) in rows.iter().zip(outcomes) {
-            let amount = u128::from(row.payment.amount_minor);
+            let amount = u128::from(row.amount_minor);
             summary.total_minor += amount;
             summary.unknown_count += usize::from(outcome.is_none());
-            if let Some(Ok(Accepted { payment, replayed })) = outcome {
+            if let Some(Ok(payment @ AcceptedRow { replayed, .. })) = outcome {
                 summary.approval_count +=
                     usize::from(payment.waiting_on == Some(WaitingOn::Approval));
                 summary.held_count += usize::from(payment.waiting_on == Some(WaitingOn::Release));
@@ -142,8 +141,10 @@ impl Summary {
                 summary.replayed_minor += if *replayed == Some(true) { amount } else { 0 };
                 summary.resent_count += usize::from(replayed.is_none());
             }
-            match outcome.as_ref().map(|result| result.as_ref().map(|accepted| &accepted.payment)) {
-                Some(Ok(payment)) if payment.is_scheduled() => summary.scheduled_count += 1,
+            match outcome {
+                Some(Ok(payment)) if payment.waiting_on == Some(WaitingOn::ProcessAfter) => {
+                    summary.scheduled_count += 1
+                }
                 Some(Ok(payment)) if payment.status.is_saved() => {
                     summary.saved_count += 1;
                     summary.saved_minor += amount;

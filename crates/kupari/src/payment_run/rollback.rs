@@ -7,12 +7,14 @@
 use std::collections::HashSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kupari_client::api::{PaymentCheck, Problem, Submission, WaitingOn};
+use kupari_client::api::{Problem, Submission, WaitingOn};
 use kupari_client::spreadsheet::escape_formulas;
 use kupari_client::{MemberClient, NodeError};
 use kupari_types::text::normalize_text;
 
 use super::Row;
+use super::checks::RowCheck;
+use super::messages::RowMessages;
 
 const CONCURRENT_CALL_COUNT: usize = 32;
 
@@ -20,21 +22,21 @@ const CONCURRENT_CALL_COUNT: usize = 32;
 /// `unpaid_ids` are the ids, as a result file spells them, that it had accepted and not yet paid.
 pub fn describe_rolled_back_rows(
     rows: &[Row],
-    checks: &[PaymentCheck],
+    checks: &[RowCheck],
     unpaid_ids: &HashSet<String>,
-) -> Vec<String> {
-    let describe_row = |(Row { line, payment }, check): (&Row, &PaymentCheck)| {
-        let id = &payment.id;
+) -> RowMessages {
+    let mut messages = RowMessages::default();
+    for (index, (row, check)) in rows.iter().zip(checks).enumerate() {
         let problem = match &check.existing {
-            Some(existing) if is_hold(existing.waiting_on) => "is held",
-            None if unpaid_ids.contains(&*normalize_text(&escape_formulas(id))) => {
+            Some(existing) if existing.is_held => "is held",
+            None if unpaid_ids.contains(&*normalize_text(&escape_formulas(row.id()))) => {
                 "is in the result file, but the member has forgotten it"
             }
-            _ => return None,
+            _ => continue,
         };
-        Some(format!("line {line}: id {id:?} {problem}"))
-    };
-    rows.iter().zip(checks).filter_map(describe_row).collect()
+        messages.insert(index, || format!("line {}: id {:?} {problem}", row.line, row.id()));
+    }
+    messages
 }
 
 /// Returns the ids among `results` that the member holds after a rollback.

@@ -1,11 +1,15 @@
 //! Submission of a validated file. Every request is idempotent, so polling is resubmission.
 
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use kupari_client::api::{Payment, PaymentCheck, Priority, Problem, Submission};
+use kupari_client::api::{
+    Payment, PaymentStatus, Priority, Problem, RefusalReason, Submission, Timestamp, WaitingOn,
+};
 use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
+use super::checks::RowCheck;
 use super::rollback::{confirm_payments, list_held_ids};
 
 /// Rows per request. It is well below the largest batch, and one request is in progress at a
@@ -33,38 +37,79 @@ pub fn interpret_replayed(replayed: bool, was_in_use: bool) -> Option<bool> {
     (!replayed || was_in_use).then_some(replayed)
 }
 
+/// What the result file and the summary need of an accepted row.
+#[derive(Clone)]
+pub struct AcceptedRow {
+    pub status: PaymentStatus,
+    pub sequence: Option<u64>,
+    pub waiting_on: Option<WaitingOn>,
+    pub refusal_reason: Option<RefusalReason>,
+    /// As in [`Accepted`].
+    pub replayed: Option<bool>,
+    pub cause: Option<Box<str>>,
+}
+
+impl AcceptedRow {
+    fn new(payment: &Payment, replayed: Option<bool>) -> Self {
+        let &Payment { status, sequence, waiting_on, refusal_reason, .. } = payment;
+        let cause = payment.describe_cause().map(Into::into);
+        Self { status, sequence, waiting_on, refusal_reason, replayed, cause }
+    }
+
+    /// Returns the result of a row that its `check` shows as saved, and that therefore needs no request.
+    fn from_saved(check: &RowCheck) -> Option<Self> {
+        let saved =
+            check.existing.as_ref().filter(|it| it.status.is_saved() && !check.has_error)?;
+        let (status, sequence, replayed) = (saved.status, saved.sequence, Some(true));
+        Some(Self {
+            status,
+            sequence,
+            waiting_on: None,
+            refusal_reason: None,
+            replayed,
+            cause: None,
+        })
+    }
+
+    /// Returns whether the payment waits for its time, an approval or a release.
+    fn is_deferred(&self) -> bool {
+        matches!(
+            self.waiting_on,
+            Some(WaitingOn::ProcessAfter | WaitingOn::Approval | WaitingOn::Release)
+        )
+    }
+}
+
 /// The latest result of a row, or `None` if no node has answered for it.
-pub type Outcome = Option<Result<Accepted, Problem>>;
+pub type Outcome = Option<Result<AcceptedRow, Rc<Problem>>>;
 
 /// Returns whether the run has no reason to wait for the row.
 fn is_final(outcome: &Outcome) -> bool {
     match outcome {
-        Some(Ok(Accepted { payment, .. })) => {
-            payment.status.is_final() || payment.is_scheduled() || payment.is_awaiting_action()
-        }
+        Some(Ok(accepted)) => accepted.status.is_final() || accepted.is_deferred(),
         Some(Err(problem)) => !problem.retryable,
         None => false,
     }
 }
 
 /// Returns the number of `rows` per request.
-pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
-    let row_sizes =
-        rows.iter().flat_map(|row| serde_json::to_vec(&row.payment)).map(|json| json.len());
+pub fn compute_chunk_row_count<'a>(rows: impl IntoIterator<Item = &'a Row>) -> usize {
+    let row_sizes = rows
+        .into_iter()
+        .flat_map(|row| serde_json::to_vec(&row.to_payment()))
+        .map(|json| json.len());
     (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT)
 }
 
-/// Returns the indexes of `rows` by descending priority, because each request takes its funds before the next
+/// Sorts the `indexes` of `rows` by descending priority, because each request takes its funds before the next
 /// is sent. Within a request the member applies the priorities, so those rows keep their order.
-fn list_submission_order(rows: &[Row]) -> Vec<usize> {
-    let mut indexes = Vec::from_iter(0..rows.len());
+fn sort_by_priority(indexes: &mut [usize], rows: &[Row], chunk_row_count: usize) {
     indexes.sort_by_key(|&index| get_priority_rank(&rows[index]));
-    indexes.chunks_mut(compute_chunk_row_count(rows)).for_each(<[usize]>::sort_unstable);
-    indexes
+    indexes.chunks_mut(chunk_row_count).for_each(<[usize]>::sort_unstable);
 }
 
 fn get_priority_rank(row: &Row) -> u8 {
-    match row.payment.priority {
+    match row.priority {
         Priority::High => 0,
         Priority::Normal => 1,
         Priority::Low => 2,
@@ -78,27 +123,38 @@ fn get_priority_rank(row: &Row) -> u8 {
 pub async fn submit_rows(
     client: &MemberClient,
     rows: &[Row],
-    checks: &[PaymentCheck],
+    checks: &[RowCheck],
     wait: Duration,
     should_confirm: bool,
     is_atomic: bool,
 ) -> (Vec<Outcome>, Result<(), NodeError>) {
-    let mut outcomes: Vec<Outcome> = vec![None; rows.len()];
+    let get_known_outcome = |check| AcceptedRow::from_saved(check).filter(|_| !is_atomic).map(Ok);
+    let mut outcomes: Vec<Outcome> = checks.iter().map(get_known_outcome).collect();
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
     let mut is_in_doubt = vec![false; rows.len()];
-    let mut unfinished =
-        if is_atomic { Vec::from_iter(0..rows.len()) } else { list_submission_order(rows) };
+    let mut unfinished = Vec::from_iter((0..rows.len()).filter(|&index| outcomes[index].is_none()));
     let (mut finished_count, mut progressed_at, mut printed_at) =
-        (0, Instant::now(), Instant::now());
-    let chunk_row_count = if is_atomic { rows.len().max(1) } else { compute_chunk_row_count(rows) };
+        (rows.len() - unfinished.len(), Instant::now(), Instant::now());
+    let mut chunk_row_count = rows.len().max(1);
+    if !is_atomic {
+        chunk_row_count = compute_chunk_row_count(unfinished.iter().map(|&index| &rows[index]));
+        sort_by_priority(&mut unfinished, rows, chunk_row_count);
+    }
     loop {
         // A row may have finished since its last response, so one more pass follows the timeout.
         let (has_timed_out, initial_finished_count) =
             (progressed_at.elapsed() >= wait, finished_count);
-        let request_wait = if has_timed_out { Duration::ZERO } else { wait.min(CHUNK_WAIT) };
+        let mut has_deferred_row = false;
         for indexes in unfinished.chunks(chunk_row_count) {
-            let payments: Vec<_> =
-                indexes.iter().map(|&index| rows[index].payment.clone()).collect();
+            // One deferred row would make a request use its whole wait. The next pass polls the other rows.
+            let now = Some(Timestamp::now());
+            has_deferred_row |= indexes.iter().any(|&index| rows[index].process_after > now);
+            let request_wait = if has_timed_out || has_deferred_row {
+                Duration::ZERO
+            } else {
+                wait.min(CHUNK_WAIT)
+            };
+            let payments: Vec<_> = indexes.iter().map(|&index| rows[index].to_payment()).collect();
             let (results, earlier_attempts) = match is_atomic {
                 true => {
                     client.call_traced(|node| node.submit_atomically(&payments, request_wait)).await
@@ -122,7 +178,7 @@ pub async fn submit_rows(
                         && !is_in_doubt[0]
                         && outcomes[0].is_none() =>
                 {
-                    return (vec![Some(Err(problem)); rows.len()], Ok(()));
+                    return (vec![Some(Err(Rc::new(problem))); rows.len()], Ok(()));
                 }
                 Err(error) => return (outcomes, Err(error)),
             };
@@ -133,8 +189,10 @@ pub async fn submit_rows(
                         Some(Ok(previous)) => previous.replayed,
                         _ => interpret_replayed(replayed, checks[index].existing.is_some()),
                     };
-                    Accepted { payment, replayed }
+                    AcceptedRow::new(&payment, replayed)
                 });
+                let result = result.map_err(Rc::new);
+                has_deferred_row |= result.as_ref().is_ok_and(AcceptedRow::is_deferred);
                 let was_final = is_final(&outcomes[index]);
                 let is_transient = result.as_ref().is_err_and(|problem| problem.retryable);
                 if !(is_transient && is_in_doubt[index]) {

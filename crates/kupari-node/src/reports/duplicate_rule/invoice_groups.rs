@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Collector, Criterion, FingerprintMap, PaymentFields, Scope, Side};
+use super::{Collector, Criterion, FileRow, FingerprintTable, Scope, Side};
 
 /// The metadata key whose value is the [`InvoiceGroups::get_row_count`] of a payment's row.
 pub const INVOICE_ROW_COUNT_KEY: &str = "invoice_row_count";
 
 /// A partition of a file's rows, in which rows that share an invoice are in one group.
+#[derive(Default)]
 pub struct InvoiceGroups {
     /// By row index, the index of one row of its group. A row without an entry is alone.
     roots: HashMap<usize, usize>,
@@ -20,30 +21,33 @@ pub struct InvoiceGroups {
 
 impl InvoiceGroups {
     /// `rows` is as for [`super::find_file_duplicates`].
-    pub fn new(rows: &[(usize, PaymentFields<'_>)]) -> Self {
+    pub fn new(rows: &[impl FileRow]) -> Self {
         let mut parents = HashMap::new();
         let mut rows_by_payee = HashMap::<_, Vec<_>>::new();
-        rows.iter().for_each(|row| rows_by_payee.entry(row.1.payee).or_default().push(row));
-        let has_division = |(_, payment): &&(usize, PaymentFields)| payment.texts[3..] != [""; 2];
-        for rows in rows_by_payee.into_values().filter(|rows| rows.iter().any(has_division)) {
-            // By side, the first row with each fingerprint.
-            let mut indexes = [Side::Record, Side::Probe].map(|_| FingerprintMap::default());
-            let list_fingerprints = |payment, side| {
-                let probes = Collector::collect(payment, side, Scope::History).into_iter();
-                probes.filter(|it| it.criterion <= Criterion::Number).map(|it| it.fingerprint)
-            };
-            let sides = [Side::Record, Side::Probe];
-            for (index, payment) in rows.iter().copied() {
-                for (side, indexes) in sides.into_iter().zip(&mut indexes) {
-                    list_fingerprints(payment, side).for_each(|it| indexes.insert(it, *index));
-                }
+        rows.iter()
+            .for_each(|row| rows_by_payee.entry(row.get_fields().payee).or_default().push(row));
+        for rows in rows_by_payee.into_values() {
+            if rows.iter().all(|row| row.get_fields().texts[3..] == [""; 2]) {
+                continue;
             }
-            for (index, payment) in rows {
-                for (side, opposite) in sides.into_iter().zip(indexes.iter().rev()) {
-                    for other in
-                        list_fingerprints(payment, side).filter_map(|it| opposite.find_match(it))
+            let list_fingerprints = |position: usize, side| {
+                let probes = Collector::collect(&rows[position].get_fields(), side, Scope::History);
+                probes
+                    .into_iter()
+                    .filter(|it| it.criterion <= Criterion::Number)
+                    .map(|it| it.fingerprint)
+            };
+            for (side, opposite_side) in [(Side::Record, Side::Probe), (Side::Probe, Side::Record)]
+            {
+                let opposite = FingerprintTable::from_iter((0..rows.len()).flat_map(|position| {
+                    list_fingerprints(position, opposite_side).map(move |it| (it, position))
+                }));
+                for (position, row) in rows.iter().enumerate() {
+                    for other in list_fingerprints(position, side)
+                        .filter_map(|it| opposite.find_first_match(it))
                     {
-                        let [root, other] = [*index, *other].map(|it| find_root(&mut parents, it));
+                        let [root, other] = [row.index(), rows[other].index()]
+                            .map(|it| find_root(&mut parents, it));
                         if root != other {
                             parents.insert(root.max(other), root.min(other));
                         }
@@ -60,21 +64,25 @@ impl InvoiceGroups {
         Self { roots, row_counts }
     }
 
+    /// Returns the size of the group that a payment with `metadata` was submitted in.
+    pub fn parse_row_count(metadata: &BTreeMap<String, String>) -> Option<usize> {
+        metadata.get(INVOICE_ROW_COUNT_KEY)?.parse().ok()
+    }
+
     /// Returns the size of the group of the row at `index`, unless that row is alone.
     pub fn get_row_count(&self, index: usize) -> Option<usize> {
         self.roots.get(&index).map(|root| self.row_counts[root])
     }
 
     /// Returns each row that is not among the `submitted` ones, and whose group is larger than any of
-    /// those has recorded in its metadata. Maps its index to that of a submitted row of its group.
-    pub fn find_added_rows<'a>(
+    /// those has recorded, which comes with its index. Maps its index to that of a submitted row of its group.
+    pub fn find_added_rows(
         &self,
-        submitted: impl Iterator<Item = (usize, &'a BTreeMap<String, String>)>,
+        submitted: impl Iterator<Item = (usize, Option<usize>)>,
     ) -> HashMap<usize, usize> {
         let (mut new_rows, mut recorded_counts) = (self.roots.clone(), HashMap::new());
-        for (index, metadata) in submitted {
+        for (index, count) in submitted {
             let Some(root) = new_rows.remove(&index) else { continue };
-            let count = metadata.get(INVOICE_ROW_COUNT_KEY).and_then(|text| text.parse().ok());
             let entry = recorded_counts.entry(root).or_insert((1, index));
             entry.0 = count.unwrap_or(1).max(entry.0);
         }

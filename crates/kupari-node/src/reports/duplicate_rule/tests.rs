@@ -3,6 +3,7 @@
 use Criterion::{Cancelled, Content, Id, Invoice, Number, Reference, Shipment};
 
 use super::*;
+use crate::reports::FingerprintMap;
 
 /// Parses `NAME=VALUE` pairs that `;` separates.
 fn parse_fields<'a>(default_id: &'a str, text: &'a str) -> PaymentFields<'a> {
@@ -222,7 +223,9 @@ fn invoice_group_may_be_completed_but_not_extended() {
     assert_eq!(row_counts, [Some(3), Some(3), Some(3), None, None]);
     for (recorded_count, expected_count) in [("", 2), ("2", 2), ("3", 0), ("4", 0)] {
         let metadata = BTreeMap::from([(INVOICE_ROW_COUNT_KEY.into(), recorded_count.into())]);
-        let added_rows = groups.find_added_rows([1, 3].into_iter().map(|index| (index, &metadata)));
+        let added_rows = groups.find_added_rows(
+            [1, 3].into_iter().map(|index| (index, InvoiceGroups::parse_row_count(&metadata))),
+        );
         assert_eq!(added_rows.len(), expected_count, "{recorded_count}");
     }
 }

@@ -5,14 +5,14 @@ use std::rc::Rc;
 
 use anyhow::Result;
 use kupari_client::MemberClient;
-use kupari_client::api::{
-    DuplicateCriterion, DuplicateQuery, ListedPayment, NewPayment, PaymentCheck, RefusalReason,
-};
+use kupari_client::api::{DuplicateCriterion, DuplicateQuery};
 use kupari_node::clock::{read_unix_time_ms, to_unix_ms};
 use kupari_node::reports::{FingerprintMap, PaymentFields, Probe};
 use kupari_types::AccountId;
 
+use super::Entry;
 use crate::payment_run::Row;
+use crate::payment_run::checks::{EarlierPayment, RowCheck};
 use crate::payment_run::submit::compute_chunk_row_count;
 
 /// Numbers the payees of a file. The rule only compares those numbers with each other.
@@ -20,21 +20,15 @@ pub struct PayeeNumbers<'a>(HashMap<&'a str, AccountId>);
 
 impl<'a> PayeeNumbers<'a> {
     pub fn new(rows: &'a [Row]) -> Self {
-        let names = BTreeSet::from_iter(rows.iter().map(|row| &*row.payment.payee));
+        let names = BTreeSet::from_iter(HashSet::<_>::from_iter(rows.iter().map(Row::payee)));
         Self(names.into_iter().zip((0..).map(AccountId::from)).collect())
     }
 
-    /// `payment` must have the payee of one of the rows.
-    pub fn get_fields<'p>(&self, payment: &'p NewPayment) -> PaymentFields<'p> {
-        let NewPayment { id, payee, reference, memo, invoice, shipment, leg, .. } = payment;
-        let texts = [reference, memo, invoice, shipment, leg].map(String::as_str);
-        PaymentFields { payee: self.0[&**payee], amount: payment.amount_minor, id, texts }
+    /// `row` must have the payee of one of the rows.
+    pub fn get_fields<'r>(&self, row: &'r Row) -> PaymentFields<'r> {
+        let (id, texts) = (row.id(), row.list_texts());
+        PaymentFields { payee: self.0[row.payee()], amount: row.amount_minor, id, texts }
     }
-}
-
-/// Returns whether `payment` has moved funds, or still may.
-pub fn may_be_paid(payment: &ListedPayment) -> bool {
-    !payment.status.is_failed() || payment.refusal_reason == Some(RefusalReason::PossibleDuplicate)
 }
 
 pub struct HistorySearch<'a> {
@@ -42,19 +36,22 @@ pub struct HistorySearch<'a> {
     /// The file's submitted rows, by the member's spelling of their ids.
     own_ids: HashSet<&'a str>,
     criteria: Vec<DuplicateCriterion>,
-    matches: FingerprintMap<Rc<ListedPayment>>,
+    matches: FingerprintMap<Rc<EarlierPayment>>,
     now_ms: u64,
 }
 
 impl<'a> HistorySearch<'a> {
-    /// `checks` are those of the whole file.
+    /// `rows` and `checks` are those of the whole file.
     pub fn new(
         payees: &'a PayeeNumbers<'a>,
-        checks: &'a [PaymentCheck],
+        rows: &'a [Row],
+        checks: &'a [RowCheck],
         criteria: Vec<DuplicateCriterion>,
     ) -> Self {
-        let own_ids = (checks.iter().filter(|check| check.error.is_none()))
-            .filter_map(|check| check.existing.as_ref()?.id.as_deref())
+        let own_ids = (rows.iter().zip(checks).filter(|(_, check)| !check.has_error))
+            .filter_map(|(row, check)| {
+                Some(check.existing.as_ref()?.other_spelling.as_deref().unwrap_or(row.id()))
+            })
             .collect();
         Self {
             payees,
@@ -66,7 +63,7 @@ impl<'a> HistorySearch<'a> {
     }
 
     /// Returns a fetched payment that `row` repeats.
-    pub fn find_match(&self, row: &Row) -> Option<(DuplicateCriterion, &ListedPayment)> {
+    pub fn find_match(&self, row: &Row) -> Option<(DuplicateCriterion, &EarlierPayment)> {
         if self.matches.is_empty() {
             return None;
         }
@@ -77,7 +74,7 @@ impl<'a> HistorySearch<'a> {
         })
     }
 
-    /// Fetches a match for each of `rows` that has one.
+    /// Fetches a match for each of `entries` that has one.
     ///
     /// A row's check usually has the answer. But the node saw only a part of the file, so the payment that
     /// it reported may be another row. The node then lists the matches up to the first outside
@@ -85,13 +82,11 @@ impl<'a> HistorySearch<'a> {
     pub async fn fetch_matches(
         &mut self,
         client: &MemberClient,
-        rows: &[(&Row, &PaymentCheck)],
+        entries: &[Entry<'_>],
     ) -> Result<()> {
-        for (row, check) in rows {
-            if let Some((earlier, criterion)) =
-                check.duplicate_of.as_deref().zip(check.duplicate_criterion)
-            {
-                let probes = self.list_probes(row, &[criterion]);
+        for Entry { row, check, .. } in entries {
+            if let Some((criterion, earlier)) = &check.duplicate {
+                let probes = self.list_probes(row, &[*criterion]);
                 self.add_payment(
                     earlier.clone(),
                     &probes.iter().map(|probe| probe.fingerprint).collect(),
@@ -101,8 +96,8 @@ impl<'a> HistorySearch<'a> {
         for criterion in self.criteria.clone() {
             let (mut probe_lists, mut queries) = (HashSet::new(), Vec::new());
             let is_checked = DuplicateCriterion::DEFAULT.contains(&criterion);
-            for &(row, check) in rows {
-                if is_checked && check.duplicate_of.is_none() || self.find_match(row).is_some() {
+            for &Entry { row, check, .. } in entries {
+                if is_checked && check.duplicate.is_none() || self.find_match(row).is_some() {
                     continue;
                 }
                 let probes = self.list_probes(row, &[criterion]);
@@ -110,11 +105,11 @@ impl<'a> HistorySearch<'a> {
                     && probe_lists
                         .insert(Vec::from_iter(probes.iter().map(|probe| probe.fingerprint)))
                 {
-                    queries.push(Row { line: row.line, payment: row.payment.clone() });
+                    queries.push(row);
                 }
             }
             let fingerprints = probe_lists.into_iter().flatten().collect();
-            for chunk in queries.chunks(compute_chunk_row_count(&queries)) {
+            for chunk in queries.chunks(compute_chunk_row_count(queries.iter().copied())) {
                 self.fetch_pages(client, chunk, criterion, &fingerprints).await?;
             }
         }
@@ -124,16 +119,18 @@ impl<'a> HistorySearch<'a> {
     async fn fetch_pages(
         &mut self,
         client: &MemberClient,
-        rows: &[Row],
+        rows: &[&Row],
         criterion: DuplicateCriterion,
         fingerprints: &FingerprintMap<()>,
     ) -> Result<()> {
         let mut query = DuplicateQuery { cursor: None, criterion: Some(criterion) };
-        let mut rows = Vec::from_iter(rows);
+        let mut rows = rows.to_vec();
         loop {
-            let payments = Vec::from_iter(rows.iter().map(|row| row.payment.clone()));
+            let payments = Vec::from_iter(rows.iter().map(|row| row.to_payment()));
             let page = client.call(|node| node.list_duplicates(&payments, &query)).await?;
-            page.data.into_iter().for_each(|earlier| self.add_payment(earlier, fingerprints));
+            page.data
+                .into_iter()
+                .for_each(|earlier| self.add_payment(Rc::new(earlier.into()), fingerprints));
             rows.retain(|row| {
                 let probes = self.list_probes(row, &[criterion]);
                 probes.iter().all(|probe| self.matches.find_match(probe.fingerprint).is_none())
@@ -146,19 +143,16 @@ impl<'a> HistorySearch<'a> {
     }
 
     /// Records `payment` as the match of those `fingerprints` that it has, unless it is a row of the file.
-    fn add_payment(&mut self, payment: ListedPayment, fingerprints: &FingerprintMap<()>) {
-        let payment = Rc::new(payment);
-        let ListedPayment { id, reference, details, private, status, .. } = &*payment;
-        let [id, reference] = [id, reference].map(|text| text.as_deref().unwrap_or_default());
-        let Some(&payee) =
-            self.payees.0.get(&*payment.payee).filter(|_| !self.own_ids.contains(id))
-        else {
+    fn add_payment(&mut self, payment: Rc<EarlierPayment>, fingerprints: &FingerprintMap<()>) {
+        let EarlierPayment { row, status, may_be_paid, .. } = &*payment;
+        if !self.payees.0.contains_key(row.payee()) || self.own_ids.contains(row.id()) {
             return;
-        };
-        let texts = [reference, &details.memo, &details.invoice, &details.shipment, &details.leg];
-        let fields = PaymentFields { payee, amount: payment.amount_minor, id, texts };
-        for recorded in fields.list_fingerprints(&private.metadata, *status, may_be_paid(&payment))
-        {
+        }
+        for recorded in self.payees.get_fields(row).list_fingerprints(
+            &row.parse_metadata(),
+            *status,
+            *may_be_paid,
+        ) {
             if fingerprints.find_match(recorded).is_some() {
                 self.matches.insert(recorded, payment.clone());
             }
@@ -166,6 +160,6 @@ impl<'a> HistorySearch<'a> {
     }
 
     fn list_probes(&self, row: &Row, criteria: &[DuplicateCriterion]) -> Vec<Probe> {
-        self.payees.get_fields(&row.payment).list_probes(criteria)
+        self.payees.get_fields(row).list_probes(criteria)
     }
 }
