@@ -14,7 +14,11 @@ import { sleep } from "./time.js";
 const FINAL_STATUSES = ["saved", "settled", "refused", "cancelled", "expired"];
 const WAITING_PAGE_SIZE = 5;
 const EVENT_LIMIT = 2000;
-const POLL_DELAY_MS = 200;
+/**
+ * The feed is polled without `wait`. A browser opens only six HTTP/1.1 connections to a server for
+ * all of its tabs, so a long poll in each would delay the requests of the others.
+ */
+const POLL_DELAY_MS = 500;
 const RETRY_DELAY_MS = 1000;
 /** How often a search updates the statuses of the payments that events have added. */
 const SEARCH_INTERVAL_MS = 5000;
@@ -66,7 +70,7 @@ async function followEvents(client, activity) {
         await loadRecentPayments(client, activity);
         nextSearchMs = performance.now() + SEARCH_INTERVAL_MS;
       }
-      const query = { after: String(after), limit: String(EVENT_LIMIT), wait: "5s" };
+      const query = { after: String(after), limit: String(EVENT_LIMIT) };
       /** @type {Page<FeedEvent>} */
       const page = await client.getJson("events", query);
       activity.addEvents(page.data);

@@ -5,6 +5,7 @@
 import { formatAmount } from "./amount.js";
 import { describeError } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
+import { refreshMembers } from "./members.js";
 import { formatCountdown, formatTime, sleep } from "./time.js";
 
 const POLL_DELAY_MS = 1000;
@@ -213,8 +214,9 @@ async function refreshOverview(client) {
 
 /** @param {ApiClient} client */
 export async function pollOverview(client) {
+  getElement("member-details", HTMLElement).addEventListener("toggle", () => refreshMembers(client));
   for (;;) {
-    await refreshOverview(client);
+    await Promise.all([refreshOverview(client), refreshMembers(client)]);
     await sleep(POLL_DELAY_MS);
   }
 }

@@ -167,6 +167,13 @@ export interface Status {
   member_status: { connected_member_count: number; absent_members: string[] } | null;
 }
 
+export interface Member {
+  name: string;
+  closed: boolean;
+  in_committee: boolean;
+  connected: boolean | null;
+}
+
 export interface StatementSummary {
   number: number;
   currency: string;

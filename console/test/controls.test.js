@@ -37,6 +37,13 @@ function hasOverflow(page, selector) {
     .evaluateAll((all) => all.some((it) => it.scrollWidth > it.clientWidth));
 }
 
+testSignedIn("an idle tab holds no connection, which other tabs would wait for", async (page) => {
+  for (let count = 0; count < 3; count += 1) {
+    const response = await page.waitForResponse(/events\?.*limit/);
+    assert.equal(new URL(response.url()).searchParams.get("wait"), null);
+  }
+});
+
 testSpending("a clerk's payment is paid once somebody else approves it", 600n, async (page) => {
   const rules = "--name clerk --permissions read,pay,approve --approval-above 5 --max-payment 9";
   const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();

@@ -34,7 +34,7 @@ async function openStatements(page) {
  * @param {object} data
  */
 async function injectEvent(page, type, data) {
-  const route = await (await holdRequest(page, /events\?.*wait/)).held;
+  const route = await (await holdRequest(page, /events\?.*limit/)).held;
   const next_cursor = new URL(route.request().url()).searchParams.get("after");
   await route.fulfill({
     json: { data: [{ type, data, timestamp: new Date().toISOString() }], next_cursor },

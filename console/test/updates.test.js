@@ -106,6 +106,10 @@ testSignedIn(
       await devnet.runCommand(`devnet kill --node ${memberIndex}`);
     }
     await page.getByText("Offline: member-2, member-3").waitFor();
+    await page.getByText("All members").click();
+    for (const text of ["member-1 online", "member-3 offline"]) {
+      await page.locator("#member-list").getByText(text).waitFor();
+    }
     await devnet.runCommand("pay --member 0 --payee member-1 --amount 77.77 --wait 0s");
     await page.locator("#pending-payments").getByText("77.77").waitFor();
     await devnet.runCommand(

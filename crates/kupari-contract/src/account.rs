@@ -92,10 +92,15 @@ impl Account {
         }
     }
 
-    /// Moves `amount` from the wallet to the deposit.
-    pub(crate) fn add_deposit(&mut self, amount: u64) -> Result<(), ExecutionError> {
+    pub(crate) fn debit_wallet(&mut self, amount: u64) -> Result<(), ExecutionError> {
         let error = ExecutionError::InsufficientWallet { amount, wallet: self.wallet };
         self.wallet = self.wallet.checked_sub(amount.into()).ok_or(error)?;
+        Ok(())
+    }
+
+    /// Moves `amount` from the wallet to the deposit.
+    pub(crate) fn add_deposit(&mut self, amount: u64) -> Result<(), ExecutionError> {
+        self.debit_wallet(amount)?;
         self.deposited += u128::from(amount);
         Ok(())
     }

@@ -46,6 +46,8 @@ pub enum ExecutionError {
     IdConflict { earlier_amount: u64 },
     #[error("id was already used for a credit to the member with index {earlier_member}")]
     MemberConflict { earlier_member: AccountId },
+    #[error("a redemption needs both its owner's request to redeem and the issuer's signature")]
+    InvalidRedemption,
     #[error("amount is {amount} minor units, but the wallet has only {wallet}")]
     InsufficientWallet { amount: u64, wallet: u128 },
     #[error("the member has made its {quota} deposits, and gets one more per {block_count} blocks")]
@@ -320,6 +322,7 @@ impl Contract {
             &Transaction::SwapWitnessedRecord { committee_version, expected, record } => {
                 self.swap_writer_record(get_sender(), committee_version, [expected, record])
             }
+            Transaction::Redeem(request) => self.execute_redemption(request),
             Transaction::Owner(request) => self.execute_owner_request(request),
             Transaction::ConfirmApplication(application) => self.add_application(application),
             Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
@@ -370,7 +373,10 @@ impl Contract {
         Ok(has_advanced)
     }
 
-    fn execute_transfer(&mut self, transfer: WalletTransfer) -> Result<bool, ExecutionError> {
+    pub(crate) fn execute_transfer(
+        &mut self,
+        transfer: WalletTransfer,
+    ) -> Result<bool, ExecutionError> {
         let WalletTransfer { member, kind, amount, .. } = transfer;
         if !self.transfers.validate_transfer(&transfer)? {
             return Ok(false);
@@ -379,6 +385,7 @@ impl Contract {
         match kind {
             TransferKind::Deposit => account.add_deposit(amount)?,
             TransferKind::Credit => account.wallet += u128::from(amount),
+            TransferKind::Redemption => account.debit_wallet(amount)?,
         }
         self.transfers.insert(transfer);
         Ok(true)

@@ -1,8 +1,11 @@
 //! Owners' requests: their keys, leaving, votes and the dissolution.
 
 use kupari_types::crypto::PublicKey;
-use kupari_types::ledger::{Governance, Motion, OwnerAction, SignedOwnerRequest, Tally};
-use kupari_types::{AccountId, MemberSet};
+use kupari_types::ledger::{
+    Governance, Motion, OwnerAction, SignedOwnerRequest, Tally, TransferKind, WalletTransfer,
+};
+use kupari_types::text::normalize_text;
+use kupari_types::{AccountId, Digest, Domain, MemberSet};
 
 use crate::contract::compute_closing_height;
 use crate::{Contract, ExecutionError};
@@ -36,6 +39,7 @@ impl Contract {
             OwnerAction::Vote { committee_version, motions } => {
                 self.add_votes(account, *committee_version, motions)?
             }
+            OwnerAction::Redeem { .. } => return Err(ExecutionError::InvalidRedemption),
             OwnerAction::Dissolve => self.dissolve_network(account)?,
             OwnerAction::ChangeNodeKey { owner_key, node_keys } => {
                 self.change_node_key(account, *owner_key, node_keys.as_deref())?
@@ -44,6 +48,35 @@ impl Contract {
         let owner = self.state.governance.owners.entry(account).or_default();
         (owner.request_count, owner.latest_request) = (request.serial + 1, digest);
         Ok(true)
+    }
+
+    /// Executes `signed`, which the issuer has sent, unless its id is used. Returns whether it did.
+    pub(crate) fn execute_redemption(
+        &mut self,
+        signed: &SignedOwnerRequest,
+    ) -> Result<bool, ExecutionError> {
+        let (request, height) = (&signed.request, self.state.height);
+        let OwnerAction::Redeem { ref id, amount } = request.action else {
+            return Err(ExecutionError::InvalidRedemption);
+        };
+        let id = Digest::compute(Domain::DepositId, &&*normalize_text(id));
+        let transfer = WalletTransfer {
+            height,
+            member: request.account,
+            kind: TransferKind::Redemption,
+            id,
+            amount,
+        };
+        // A repeat succeeds even after the request has expired, or the owner key has changed.
+        if !self.transfers.validate_transfer(&transfer)? {
+            Ok(false)
+        } else if !signed.verify(&self.membership, &self.state.governance) {
+            Err(ExecutionError::NeedsOwnerKey)
+        } else if request.expiry_height < height {
+            Err(ExecutionError::ExpiredRequest(request.expiry_height))
+        } else {
+            self.execute_transfer(transfer)
+        }
     }
 
     /// Starts closing the account of `sender`, if its node key is also its owner key.

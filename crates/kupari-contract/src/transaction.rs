@@ -33,7 +33,9 @@ pub enum AdmissionError {
     InvalidAddresses,
     #[error("a list has more than {0} items")]
     TooManyItems(usize),
-    #[error("a credit or an application needs the signature of this network's issuer")]
+    #[error(
+        "a credit, a redemption or an application needs the signature of this network's issuer"
+    )]
     NotIssuer,
     #[error("member {0} does not exist")]
     UnknownMember(AccountId),
@@ -77,6 +79,11 @@ impl AuthenticatedTransaction {
             is_issuer.then_some(()).ok_or(AdmissionError::NotIssuer)
         };
         match (&signed.transaction, signed.authorization) {
+            (Transaction::Owner(owner), _)
+                if matches!(owner.request.action, OwnerAction::Redeem { .. }) =>
+            {
+                return Err(AdmissionError::NotIssuer);
+            }
             (Transaction::SubmitFraudProof(_) | Transaction::Owner(_), None) => {}
             (_, None) => return Err(AdmissionError::Unsigned),
             (
@@ -89,9 +96,10 @@ impl AuthenticatedTransaction {
                     return Err(AdmissionError::UnknownMember(member));
                 }
             }
-            (Transaction::ConfirmApplication(_), Some((sender, signature))) => {
-                check_issuer(sender, &signature)?
-            }
+            (
+                Transaction::ConfirmApplication(_) | Transaction::Redeem(_),
+                Some((sender, signature)),
+            ) => check_issuer(sender, &signature)?,
             (_, Some((sender, signature))) => {
                 if membership.roster().find_key_version(sender).is_none() {
                     return Err(AdmissionError::FrozenKey(sender));
@@ -150,7 +158,7 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
                 .or(Err(AdmissionError::InvalidAddresses))?;
             (true, true)
         }
-        Transaction::Owner(signed) => {
+        Transaction::Owner(signed) | Transaction::Redeem(signed) => {
             if let OwnerAction::Vote { motions, .. } = &signed.request.action {
                 check_length(motions, MAX_MOTION_COUNT)?;
             }

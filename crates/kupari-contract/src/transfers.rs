@@ -1,4 +1,4 @@
-//! The ids of all deposits and credits. None expires, so a repeat is harmless at any time.
+//! The ids of all deposits, credits and redemptions. None expires, so a repeat is harmless at any time.
 
 use std::collections::{HashMap, HashSet};
 
@@ -92,7 +92,9 @@ impl TransferLog {
     /// Returns whether an executed transfer has taken `id` for `member` and `kind`.
     pub(crate) fn is_used(&self, member: AccountId, kind: TransferKind, id: Digest) -> bool {
         match kind {
-            TransferKind::Deposit => self.amounts.contains_key(&(member, kind, id)),
+            TransferKind::Deposit | TransferKind::Redemption => {
+                self.amounts.contains_key(&(member, kind, id))
+            }
             TransferKind::Credit => self.credited_members.contains_key(&id),
         }
     }
@@ -106,6 +108,7 @@ impl TransferLog {
             match kind {
                 TransferKind::Deposit => *self.deposit_counts.entry(member).or_default() += 1,
                 TransferKind::Credit => _ = self.credited_members.insert(id, member),
+                TransferKind::Redemption => {}
             }
             self.transfers.push(transfer);
         }

@@ -155,9 +155,11 @@ pub enum TransferKind {
     Deposit,
     /// See [`Transaction::Credit`].
     Credit,
+    /// See [`Transaction::Redeem`].
+    Redemption,
 }
 
-/// A deposit or credit that the ledger has executed.
+/// A deposit, credit or redemption that the ledger has executed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WalletTransfer {
     /// The block that executed it, or 0 if that was under format version 1.
@@ -317,6 +319,8 @@ pub enum Transaction {
     SetAddresses(AddressRecord),
     /// States the latest format version that all of the sender's nodes support. It may fall.
     SupportVersion(FormatVersion),
+    /// Executes an [`OwnerAction::Redeem`]. Its sender is [`AccountId::ISSUER`], which then pays the owner.
+    Redeem(SignedOwnerRequest),
 }
 
 impl Transaction {

@@ -198,14 +198,15 @@ impl Fixture {
             );
         }
         assert_eq!(funds_in, funds_out);
-        let transfers = self.ledger.contract().transfers().iter();
-        let credits = transfers.filter(|transfer| transfer.kind == TransferKind::Credit);
+        let sum_transfers = |kind| {
+            let transfers = self.ledger.contract().transfers().iter().filter(|it| it.kind == kind);
+            transfers.map(|transfer| u128::from(transfer.amount)).sum::<u128>()
+        };
         let opening_sum = u128::from(DEPOSIT) * firms.len() as u128;
         assert_eq!(
             view.accounts.iter().map(|account| account.wallet + account.settled).sum::<u128>(),
-            opening_sum
-                + returned_sum
-                + credits.map(|credit| u128::from(credit.amount)).sum::<u128>()
+            opening_sum + returned_sum + sum_transfers(TransferKind::Credit)
+                - sum_transfers(TransferKind::Redemption)
         );
         executed
     }

@@ -2,7 +2,9 @@
 
 use kupari_contract::AdmissionError;
 use kupari_types::AccountId;
-use kupari_types::ledger::{AccountView, SignedTransaction, Transaction};
+use kupari_types::ledger::{
+    AccountView, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
+};
 
 use crate::fixture::*;
 
@@ -127,4 +129,34 @@ fn transfer_is_a_repeat_if_any_spelling_of_its_id_is_used() {
     fixture.assert_applied(PAYER, create_transfer(None, [1, 2, 3]));
     fixture.assert_redundant(PAYER, create_transfer(None, [1, 4, 3]));
     assert_eq!(fixture.get_account(PAYER).deposited, 1_020);
+}
+
+#[test]
+fn redemption_needs_the_owner_and_the_issuer_and_executes_once() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(ISSUER, create_credit(1, PAYER, 70));
+    let (membership, keys) = (fixture.network.membership.clone(), fixture.network.keys.clone());
+    let sign = |signer: AccountId, action| {
+        let request = OwnerRequest { account: PAYER, serial: 0, expiry_height: 50, action };
+        request.sign(&membership, keys[signer.index()].as_ref())
+    };
+    let create_request =
+        |signer, id: &str, amount| sign(signer, OwnerAction::Redeem { id: id.to_owned(), amount });
+    let request = create_request(PAYER, "a", 50);
+    for transaction in [Transaction::Redeem(request.clone()), Transaction::Owner(request.clone())] {
+        assert_eq!(fixture.submit_transaction(PAYER, transaction), Err(AdmissionError::NotIssuer));
+    }
+    fixture.assert_applied(ISSUER, Transaction::Redeem(request.clone()));
+    for (refused, reason) in [
+        (create_request(ACCOMPLICE, "b", 1), "owner key"),
+        (create_request(PAYER, "a", 1), "already used"),
+        (create_request(PAYER, "b", 21), "the wallet has only 20"),
+        (sign(PAYER, OwnerAction::Leave), "a redemption needs"),
+    ] {
+        fixture.assert_rejected(ISSUER, Transaction::Redeem(refused), reason);
+    }
+    fixture.produce_blocks(50);
+    fixture.assert_rejected(ISSUER, Transaction::Redeem(create_request(PAYER, "b", 1)), "expired");
+    fixture.assert_redundant(ISSUER, Transaction::Redeem(request));
+    assert_eq!(fixture.get_account(PAYER).wallet, 20);
 }

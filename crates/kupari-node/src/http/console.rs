@@ -52,6 +52,7 @@ const MODULES: &[Asset] = &include_modules![
     "finality-chart.js",
     "live.js",
     "main.js",
+    "members.js",
     "notices.js",
     "overview.js",
     "paged-list.js",

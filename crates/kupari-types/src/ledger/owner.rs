@@ -58,6 +58,14 @@ pub enum OwnerAction {
         /// Replaces the frozen key.
         node_keys: Option<Box<NodeKeys>>,
     },
+    /// Takes funds from the wallet off the ledger. It needs the issuer's signature too, and uses no
+    /// serial number, so that it blocks no other request while the issuer has it.
+    Redeem {
+        /// Makes a repeat harmless.
+        id: String,
+        /// Minor units.
+        amount: u64,
+    },
 }
 
 /// An [`OwnerAction`] that the ledger executes at most once.

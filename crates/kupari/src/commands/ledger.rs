@@ -3,15 +3,20 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_files::read_key_file;
 use kupari_ledger::{
     Config, MirrorConfig, RestoreOptions, RestoreSummary, restore_directory, run_ledger, run_mirror,
 };
+use kupari_types::Membership;
+use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::AccountList;
+use kupari_types::ledger::{OwnerAction, Transaction};
+use serde_json::json;
 
 use super::deposit::TransferArgs;
+use super::member::request_file::{RequestFile, describe_request};
 use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, load_membership};
 
 #[derive(clap::Subcommand)]
@@ -32,6 +37,8 @@ pub enum Args {
     Restore(RestoreArgs),
     /// As the issuer, add to a member's wallet.
     Credit(CreditArgs),
+    /// As the issuer, take funds from a wallet off the ledger, as its owner has requested.
+    Redeem(RedeemArgs),
     /// Print every member's settled balance, wallet and bond.
     Accounts(AccountsArgs),
 }
@@ -72,6 +79,25 @@ pub struct CreditArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("ledger_url", |url| url.required(true).help("The ledger")))]
+pub struct RedeemArgs {
+    /// The request from kupari member redeem, which the wallet's owner has signed.
+    #[arg(value_name = "FILE")]
+    request_file: PathBuf,
+    /// The network's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The issuer's key file.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// Execute the request. Without this, it is only printed.
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    ledger: LedgerArgs,
+}
+
+#[derive(clap::Args)]
 #[command(mut_arg("config", |config| config.required_unless_present("key_file")))]
 pub struct AccountsArgs {
     /// The issuer's or the ledger's key file, instead of --config.
@@ -101,6 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
             restore_ledger(&config, options, json).await
         }
         Args::Credit(args) => credit_wallet(&args).await,
+        Args::Redeem(args) => redeem_wallet(&args).await,
         Args::Accounts(args) => print_accounts(&args).await,
     }
 }
@@ -126,15 +153,47 @@ async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bo
     Ok(())
 }
 
-async fn credit_wallet(args: &CreditArgs) -> Result<()> {
-    let (membership, keys) =
-        (load_membership(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
-    let genesis_name = args.genesis.display();
+fn load_issuer(genesis: &Path, key_file: &Path) -> Result<(Arc<Membership>, Arc<SecretKeys>)> {
+    let (membership, keys) = (load_membership(genesis)?, Arc::new(read_key_file(key_file)?));
     ensure!(
         keys.get_public_key() == membership.config.genesis().get_issuer_key(),
-        "key file {} is not that of the issuer in {genesis_name}",
-        args.key_file.display()
+        "key file {} is not that of the issuer in {}",
+        key_file.display(),
+        genesis.display()
     );
+    Ok((membership, keys))
+}
+
+async fn redeem_wallet(args: &RedeemArgs) -> Result<()> {
+    let (genesis, keys) = load_issuer(&args.genesis, &args.key_file)?;
+    let (file, membership) = RequestFile::read(&args.request_file, &genesis)?;
+    let signed = file.into_signed()?;
+    let (account, description) =
+        (signed.request.account, describe_request(&membership, &signed.request));
+    let OwnerAction::Redeem { id, amount } = signed.request.action.clone() else {
+        bail!("the request is no redemption: {description}");
+    };
+    ensure!(membership.registry.contains(account), "{description}");
+    ensure!(args.yes, "{description}; pass --yes to execute that");
+    let session = LedgerSession::for_key_holder(&args.ledger, membership.clone(), &keys)?;
+    let result = session.execute_transaction(&Transaction::Redeem(signed)).await;
+    let height =
+        result.context("do not pay out yet; a repeat of this command cannot redeem twice")?;
+    if args.ledger.json {
+        let (member, amount) = (membership.registry.get_name(account), amount.to_string());
+        println!(
+            "{}",
+            json!({ "member": member, "id": id, "amount_minor": amount, "height": height })
+        );
+    } else {
+        println!("{description}; executed as of block {height}. Pay out once for this id");
+    }
+    Ok(())
+}
+
+async fn credit_wallet(args: &CreditArgs) -> Result<()> {
+    let (membership, keys) = load_issuer(&args.genesis, &args.key_file)?;
+    let genesis_name = args.genesis.display();
     let session = LedgerSession::for_key_holder(&args.transfer.ledger, membership.clone(), &keys)?;
     let member = match membership.registry.find_account(&args.member) {
         Some(founder) => founder,

@@ -2,15 +2,17 @@
 
 mod admission;
 mod node_key;
-mod request_file;
+pub(super) mod request_file;
 mod status;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use kupari_client::amount::parse_decimal;
 use kupari_files::{Address, read_key_file};
 use kupari_node::Setup;
+use kupari_types::MAX_ID_BYTES;
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{
@@ -101,6 +103,18 @@ pub enum Args {
         /// Confirm that nobody can ever pay again.
         #[arg(long)]
         yes: bool,
+        #[command(flatten)]
+        owner: OwnerArgs,
+    },
+    /// Write a request to take funds from the wallet off the ledger. Sign it, and send it to the issuer.
+    #[command(mut_arg("output", |output| output.required(true)))]
+    Redeem {
+        /// The amount, with at most two decimal places, such as 1250.50.
+        #[arg(long, value_parser = parse_decimal, allow_negative_numbers = true)]
+        amount: u64,
+        /// The idempotency key: the ledger executes one redemption of the member with this id.
+        #[arg(long)]
+        id: String,
         #[command(flatten)]
         owner: OwnerArgs,
     },
@@ -199,6 +213,13 @@ pub async fn run(args: Args) -> Result<()> {
             ensure!(yes, "dissolving the network cannot be undone; pass --yes to confirm");
             owner.send_request(|_, _| Ok(OwnerAction::Dissolve)).await
         }
+        Args::Redeem { amount, id, owner } => {
+            ensure!(
+                (1..=MAX_ID_BYTES).contains(&id.len()),
+                "--id must have 1 to {MAX_ID_BYTES} bytes"
+            );
+            owner.send_request(|_, _| Ok(OwnerAction::Redeem { id, amount })).await
+        }
         Args::Sign { request_file, genesis, owner_key, yes } => {
             let (mut file, membership) =
                 RequestFile::read(&request_file, &load_membership(&genesis)?)?;
@@ -210,10 +231,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Args::Submit { request_file, genesis, ledger } => {
             let (file, membership) = RequestFile::read(&request_file, &load_membership(&genesis)?)?;
-            let signature =
-                file.signature.context("the request is not signed; run kupari member sign")?;
+            let signed = file.into_signed()?;
             let session = LedgerSession::for_outsider(&ledger, membership.clone())?;
-            let signed = SignedOwnerRequest { request: file.request, signature };
             execute_request(&session, &membership, signed, ledger.json).await
         }
     }

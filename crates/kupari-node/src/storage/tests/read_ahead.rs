@@ -81,7 +81,15 @@ fn lookup_reads_only_its_block_and_an_id_in_a_damaged_block_stays_used() {
     // The last payments of the last batch precede its totals and its checksum.
     contents[end_offset - 20..end_offset - 8].iter_mut().for_each(|byte| *byte ^= 1);
     overwrite_file(&disk.get_path().join("history"), &contents);
-    assert_eq!(history.find_payments(&["6-0"]).unwrap()["6-0"].view.remittance.id, "6-0");
+    // The fingerprints have 6 bits, so some ids collide with one in the damaged block.
+    let mut intact_ids = (0..8).map(|index| format!("6-{index}"));
+    assert!(
+        intact_ids.any(|id| history.find_payments(&[&id]).is_ok_and(|it| it[&id]
+            .view
+            .remittance
+            .id
+            == id))
+    );
     assert_eq!(history.find_id_state("6-39").unwrap(), IdState::Used);
     let error = history.find_payments(&["6-39"]).err().unwrap();
     assert!(

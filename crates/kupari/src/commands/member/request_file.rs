@@ -4,15 +4,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use kupari_client::amount::format_decimal;
 use kupari_files::EncodedRoster;
 use kupari_types::crypto::Signature;
-use kupari_types::ledger::{Motion, OwnerAction, OwnerRequest};
+use kupari_types::ledger::{Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
 use kupari_types::{AccountId, Digest, Membership};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct RequestFile {
+pub(crate) struct RequestFile {
     network_id: Digest,
     pub request: OwnerRequest,
     pub signature: Option<Signature>,
@@ -35,6 +36,12 @@ impl RequestFile {
         Ok((file, membership.with_context(|| format!("the roster in {name} is not the ledger's"))?))
     }
 
+    pub fn into_signed(self) -> Result<SignedOwnerRequest> {
+        let signature =
+            self.signature.context("the request is not signed; run kupari member sign")?;
+        Ok(SignedOwnerRequest { request: self.request, signature })
+    }
+
     pub fn write_new(&self, path: &Path) -> Result<()> {
         ensure!(!path.exists(), "{} exists already", path.display());
         kupari_files::write_json(path, self)?;
@@ -48,7 +55,7 @@ impl RequestFile {
 }
 
 /// Returns what `request` does, for the owner who signs it.
-pub(super) fn describe_request(membership: &Membership, request: &OwnerRequest) -> String {
+pub(crate) fn describe_request(membership: &Membership, request: &OwnerRequest) -> String {
     let action = match &request.action {
         OwnerAction::SetOwnerKey(key) => {
             format!("replaces its owner key by {}", hex::encode(key.0))
@@ -57,6 +64,13 @@ pub(super) fn describe_request(membership: &Membership, request: &OwnerRequest) 
         OwnerAction::Vote { motions, .. } => {
             let motions = motions.iter().map(|&motion| describe_motion(membership, motion));
             format!("votes to {}", Vec::from_iter(motions).join(", "))
+        }
+        OwnerAction::Redeem { id, amount } => {
+            format!(
+                "redeems {} {} from its wallet, with the id {id:?}",
+                format_decimal(*amount),
+                membership.config.currency()
+            )
         }
         OwnerAction::Dissolve => "dissolves the network".to_owned(),
         OwnerAction::ChangeNodeKey { owner_key, node_keys } => {

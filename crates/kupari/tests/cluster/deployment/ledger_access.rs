@@ -22,7 +22,7 @@ impl Deployment {
 }
 
 #[tokio::test]
-async fn only_the_issuer_creates_funds() {
+async fn only_the_issuer_creates_and_redeems_funds() {
     let mut deployment = Deployment::create().await;
     let output = deployment.run_command("keys generate --key-file issuer.key").await;
     deployment.ledger_key += &format!(" --issuer-key {}", expect_success(output));
@@ -53,6 +53,24 @@ async fn only_the_issuer_creates_funds() {
     }
     let account = &deployment.read_accounts(&format!("{options} issuer.key")).await.data[ACME];
     assert_eq!((account.wallet_minor, account.deposited_minor), (2_000, 103_000));
+
+    let request =
+        "member redeem --config acme/node-0.toml --amount 15 --id out-1 --output out.json";
+    expect_success(deployment.run_command(request).await);
+    let redeem = format!("ledger redeem out.json --yes {options} issuer.key");
+    let error = expect_failure(deployment.run_command(&redeem).await);
+    assert!(error.contains("not signed"), "{error}");
+    let sign = "member sign out.json --yes --genesis acme/genesis.json --owner-key";
+    expect_success(deployment.run_command(&format!("{sign} issuer.key")).await);
+    let error = expect_failure(deployment.run_command(&redeem).await);
+    assert!(error.contains("owner key"), "{error}");
+    expect_success(deployment.run_command(&format!("{sign} acme/member.key")).await);
+    for _ in 0..2 {
+        let output = expect_success(deployment.run_command(&redeem).await);
+        assert!(output.starts_with("acme redeems 15.00 EUR"), "{output}");
+    }
+    let accounts = deployment.read_accounts(&format!("{options} issuer.key")).await;
+    assert_eq!(accounts.data[ACME].wallet_minor, 500);
 }
 
 #[tokio::test]
