@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{Read, Take};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use encoding_rs::{Encoding, UTF_8};
 
@@ -36,19 +36,15 @@ pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
 
 /// Decodes `bytes` as `encoding`, or as their byte order mark says. Every line break becomes `\n`.
 pub fn decode_text(mut bytes: Vec<u8>, encoding: &'static Encoding) -> Result<String> {
-    let (text, encoding, has_errors) = encoding.decode(&bytes);
-    ensure!(
-        !has_errors && !text.contains('\0'),
-        "the file is not {} text; save it as UTF-8 (in Excel, CSV UTF-8)",
-        encoding.name()
-    );
+    let (encoding, mark_length) = Encoding::for_bom(&bytes).unwrap_or((encoding, 0));
+    let text = encoding.decode_without_bom_handling_and_without_replacement(&bytes[mark_length..]);
+    let text = text.filter(|text| !text.contains('\0')).with_context(|| {
+        format!("the file is not {} text; save it as UTF-8 (in Excel, CSV UTF-8)", encoding.name())
+    })?;
     // A large file is converted in place.
     match text {
         Cow::Owned(text) => bytes = text.into_bytes(),
-        Cow::Borrowed(text) => {
-            let mark_length = bytes.len() - text.len();
-            bytes.drain(..mark_length);
-        }
+        Cow::Borrowed(_) => _ = bytes.drain(..mark_length),
     }
     if bytes.contains(&b'\r') {
         let mut previous = 0;

@@ -84,7 +84,7 @@ impl<'a> Outline<'a> {
         reader.config_mut().expand_empty_elements = true;
         let mut open_tags = Vec::<Range<usize>>::new();
         let (mut line, mut tag_end, mut part_depths) = (1, 0, [None; 2]);
-        let (mut is_in_message, mut counted_end, mut outer_tag_count) = (false, 0, 0);
+        let (mut is_in_message, mut counted_end, mut tag_count) = (false, 0, 0);
         // The end of the latest part, unless a tag has followed it.
         let mut part_end = None;
         loop {
@@ -97,7 +97,7 @@ impl<'a> Outline<'a> {
             match event {
                 Event::Start(tag) => {
                     line += count_line_breaks(&text.as_bytes()[counted_end..start]);
-                    (counted_end, tag_end, outer_tag_count) = (start, end, outer_tag_count + 1);
+                    (counted_end, tag_end, tag_count) = (start, end, tag_count + 1);
                     let (name, depth) = (tag.local_name(), open_tags.len());
                     let is_named = |expected: &str| name.as_ref() == expected;
                     ensure!(
@@ -105,8 +105,8 @@ impl<'a> Outline<'a> {
                         "line {line}: the elements are nested more than {MAX_DEPTH} deep"
                     );
                     ensure!(
-                        outer_tag_count <= MAX_PART_BYTES / 4,
-                        "line {line}: too many elements are outside of any transaction"
+                        tag_count <= MAX_PART_BYTES / 4,
+                        "line {line}: too many elements follow the start of the latest transaction"
                     );
                     open_tags.push(start..end);
                     let omitted_start = part_end.take().unwrap_or(start);
@@ -127,12 +127,12 @@ impl<'a> Outline<'a> {
                             start_tag: start..end,
                             transaction_indexes: count..count,
                         });
-                        (part_depths[0], outer_tag_count) = (Some(depth), 0);
+                        (part_depths[0], tag_count) = (Some(depth), 0);
                     } else if part_depths[0].is_some_and(|it| it + 1 == depth)
                         && is_named("CdtTrfTxInf")
                     {
                         outline.transactions.push(part);
-                        (part_depths[1], outer_tag_count) = (Some(depth), 0);
+                        (part_depths[1], tag_count) = (Some(depth), 0);
                     }
                     let count = outline.transactions.len().max(outline.groups.len());
                     ensure!(
