@@ -214,7 +214,9 @@ async function refreshOverview(client) {
 
 /** @param {ApiClient} client */
 export async function pollOverview(client) {
-  getElement("member-details", HTMLElement).addEventListener("toggle", () => refreshMembers(client));
+  getElement("member-details", HTMLElement).addEventListener("toggle", () =>
+    refreshMembers(client),
+  );
   for (;;) {
     await Promise.all([refreshOverview(client), refreshMembers(client)]);
     await sleep(POLL_DELAY_MS);
