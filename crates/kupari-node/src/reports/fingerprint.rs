@@ -58,7 +58,19 @@ impl<T> FingerprintMap<T> {
 }
 
 /// Like a [`FingerprintMap`] of positions that are inserted in increasing order, in a third of the memory.
-pub(super) struct FingerprintTable(Vec<(Fingerprint, usize)>);
+pub(super) struct FingerprintTable {
+    /// By hash.
+    entries: Vec<(Fingerprint, usize)>,
+    /// Where each of the equal ranges of hashes starts, and the last one ends. This saves the cache
+    /// misses of a binary search.
+    bucket_starts: Vec<usize>,
+}
+
+const ENTRIES_PER_BUCKET: usize = 8;
+
+fn get_bucket(hash: u64, bucket_count: usize) -> usize {
+    ((u128::from(hash) * bucket_count as u128) >> u64::BITS) as usize
+}
 
 impl FromIterator<(Fingerprint, usize)> for FingerprintTable {
     fn from_iter<I: IntoIterator<Item = (Fingerprint, usize)>>(entries: I) -> Self {
@@ -67,15 +79,22 @@ impl FromIterator<(Fingerprint, usize)> for FingerprintTable {
             (fingerprint.hash, fingerprint.mask, position)
         });
         entries.dedup_by_key(|&mut (fingerprint, _)| fingerprint);
-        Self(entries)
+        let bucket_count = 1 + entries.len() / ENTRIES_PER_BUCKET;
+        let mut bucket_starts = Vec::with_capacity(bucket_count + 1);
+        for (index, (fingerprint, _)) in entries.iter().enumerate() {
+            bucket_starts.resize(get_bucket(fingerprint.hash, bucket_count) + 1, index);
+        }
+        bucket_starts.resize(bucket_count + 1, entries.len());
+        Self { entries, bucket_starts }
     }
 }
 
 impl FingerprintTable {
     /// Returns the lowest position whose fingerprint matches `fingerprint`.
     pub fn find_first_match(&self, fingerprint: Fingerprint) -> Option<usize> {
-        let start = self.0.partition_point(|(it, _)| it.hash < fingerprint.hash);
-        let entries = self.0[start..].iter().take_while(|(it, _)| it.hash == fingerprint.hash);
+        let bucket = get_bucket(fingerprint.hash, self.bucket_starts.len() - 1);
+        let entries = &self.entries[self.bucket_starts[bucket]..self.bucket_starts[bucket + 1]];
+        let entries = entries.iter().filter(|(it, _)| it.hash == fingerprint.hash);
         entries.filter(|(it, _)| it.mask.is_compatible(fingerprint.mask)).map(|&(_, it)| it).min()
     }
 }

@@ -1,5 +1,7 @@
 //! Predicts which inputs read old parts of the history.
 
+use kupari_types::AccountId;
+
 use super::Node;
 use crate::api::{
     AccessRequest, EventStart, FeedRequest, MAX_EVENT_LIMIT, Operation, QueueRequest, Request,
@@ -48,21 +50,47 @@ fn create_request_hint(request: &Request) -> Option<ReadHint<'_>> {
     let query = match *request {
         Request::Queue(ref request)
         | Request::Access(AccessRequest::Execute(_, Operation::Queue(ref request))) => {
-            return Some(ReadHint { ids: list_ids(request), query: None });
+            return Some(ReadHint { ids: list_ids(request), query: find_refund_query(request) });
         }
         Request::Access(AccessRequest::Execute(_, Operation::CheckLimits(ref payments))) => {
             let ids = payments.iter().map(|payment| payment.remittance.id.as_str()).collect();
             return Some(ReadHint { ids, query: None });
         }
+        Request::Access(AccessRequest::Execute(_, Operation::Approve { ref ids })) => {
+            return Some(ReadHint { ids: ids.iter().map(String::as_str).collect(), query: None });
+        }
+        Request::Access(AccessRequest::Execute(_, Operation::Release { ref id })) => {
+            return Some(ReadHint { ids: vec![id], query: None });
+        }
+        Request::Feed(FeedRequest::ImportReceipt(ref receipt)) => {
+            create_batch_query(receipt.payer(), receipt.certified.header.first_sequence)
+        }
         Request::Feed(FeedRequest::GetEvents {
             after: EventStart::Cursor(cursor), limit, ..
         }) => HistoryQuery::Events { cursor, limit: limit.min(MAX_EVENT_LIMIT) as usize },
         Request::Feed(FeedRequest::GetReceipt { payer, sequence }) => {
-            HistoryQuery::Batches { payer, sequence, limit: 1, byte_count: 0 }
+            create_batch_query(payer, sequence)
         }
         _ => return None,
     };
     Some(ReadHint { query: Some(query), ..ReadHint::default() })
+}
+
+fn create_batch_query(payer: AccountId, sequence: u64) -> HistoryQuery {
+    HistoryQuery::Batches { payer, sequence, limit: 1, byte_count: 0 }
+}
+
+/// Returns the query for the original of the first refund in `request`.
+fn find_refund_query(request: &QueueRequest) -> Option<HistoryQuery> {
+    let payments = match request {
+        QueueRequest::Submit { payments, .. } => &payments[..],
+        QueueRequest::SubmitChecked { payment, .. }
+        | QueueRequest::SubmitWithQuotedKey { payment, .. } => std::slice::from_ref(&**payment),
+        _ => &[],
+    };
+    payments
+        .iter()
+        .find_map(|it| Some(create_batch_query(it.payee, it.remittance.get_refunded_sequence()?)))
 }
 
 fn list_ids(request: &QueueRequest) -> Vec<&str> {
