@@ -32,6 +32,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Header format 3](decisions/header-format-3.md)
 - [Incremental backups](decisions/incremental-backups.md)
 - [An interval clock replaces the median of three](decisions/interval-clock.md)
+- [Large payment files](decisions/large-payment-files.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
 - [A synchronous mirror for the ledger](decisions/ledger-mirror.md)

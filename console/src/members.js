@@ -8,6 +8,7 @@ import { createElement, getElement } from "./dom.js";
 /**
  * Returns the label and the tone of a member's badge.
  * @param {Member} member
+ * @returns {[string, string]}
  */
 function describeMember({ closed, in_committee, connected }) {
   if (closed) {

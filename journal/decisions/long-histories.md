@@ -50,7 +50,8 @@ An asynchronous `HistoryStore` was the alternative. It would have added a suspen
 | 4,000 new UUIDs, cold, with 1 ms reads | 14.6 s and three failovers at 33 million; 0.6 s for 1,000 at 2 million | 0.2 s and no failover, at 5 million |
 | 10,000 scattered repeats | Timeout at 20 million | 0.26 s warm at 10 million; 0.72 s at 5 million with 1 ms reads |
 
-Audits, the import of receipts, the scan for a page's running totals and the append itself still use the disk on the protocol thread. So does hashing a batch for a receipt.
+Approvals, the import of a receipt and the first refund of a request got their hints later, and were not measured.
+Audits, further refunds, the scan for a page's running totals and the append itself still use the disk on the protocol thread. So does hashing a batch for a receipt.
 
 ## Search
 
