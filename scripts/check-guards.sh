@@ -105,7 +105,7 @@ check_guard omitted-window $protocol/payments/state/pending_batch.rs 'self.omit_
 check_guard locked-ancestors $protocol/chain/ancestors.rs 'batches.extend(list_locked_ancestors(step, &head));' ''
 check_guard released-chain $protocol/chain/released.rs 'has_receipt && locks.len() > 1' 'false'
 check_guard ancestor-heads $protocol/chain/apply.rs 'keep_ancestor_heads(step, &batches);' ''
-check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
+check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer].floor' 'true'
 check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
 check_guard closing-reserve kupari-contract/src/account.rs \
     'self.reservation.map_or(0, |reservation| reservation.outflow)' '0'

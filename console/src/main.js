@@ -7,6 +7,7 @@ import { closeDialog, getElement, setText } from "./dom.js";
 import { startLiveView } from "./live.js";
 import { pollOverview } from "./overview.js";
 import { PaymentForm } from "./pay.js";
+import { setPayeeNames } from "./pay-form.js";
 import { createSearchPage } from "./search.js";
 import { createStatementsPage } from "./statements.js";
 
@@ -50,13 +51,12 @@ function showCurrentPage(loaders) {
  */
 function startConsole(client, status, memberNames) {
   const { member } = status;
-  const payees = memberNames.filter((name) => name !== member);
   document.title = `${member} · Kupari`;
   setText("member-name", member);
   for (const element of document.querySelectorAll(".currency")) {
     element.textContent = status.currency;
   }
-  getElement("members", HTMLElement).append(...payees.map((name) => new Option(name)));
+  setPayeeNames(memberNames.filter((name) => name !== member));
   getElement("sign-out", HTMLElement).addEventListener("click", () => signOut(""));
   signInForm.remove();
   getElement("application", HTMLElement).hidden = false;
@@ -90,15 +90,15 @@ function showSignIn(errorText) {
 /** @param {string} token */
 async function signIn(token) {
   const client = new ApiClient(token);
-  /** @type {[Status, Page<{name: string}>, {name: string, permissions: string[]}] | undefined} */
+  /** @type {[Status, string[], {name: string, permissions: string[]}] | undefined} */
   const responses = await Promise.all([
     client.getJson("status"),
-    client.getJson("members"),
+    fetchAccountNames(client),
     client.getJson("token"),
   ]).catch((error) => void showSignIn(describeError(error)));
   // The form is gone if it was submitted twice and the other attempt has succeeded.
   if (responses && signInForm.isConnected) {
-    const [status, members, { name, permissions }] = responses;
+    const [status, accountNames, { name, permissions }] = responses;
     /** @param {string} required */
     const hasPermission = (required) => [required, "admin"].some((it) => permissions.includes(it));
     if (!hasPermission("read")) {
@@ -109,12 +109,25 @@ async function signIn(token) {
     client.canApprove = hasPermission("approve");
     client.tokenName = name;
     sessionStorage.setItem(TOKEN_KEY, token);
-    startConsole(
-      client,
-      status,
-      members.data.map((member) => member.name),
-    );
+    startConsole(client, status, accountNames);
   }
+}
+
+/**
+ * Returns the names of all members and light accounts.
+ * @param {ApiClient} client
+ */
+async function fetchAccountNames(client) {
+  const names = [];
+  /** @type {string | null} */
+  let cursor = "";
+  while (cursor !== null) {
+    /** @type {Page<{name: string}>} */
+    const page = await client.getJson("accounts", { limit: "10000", ...(cursor && { cursor }) });
+    names.push(...page.data.map(({ name }) => name));
+    cursor = page.next_cursor;
+  }
+  return names;
 }
 
 signInForm.addEventListener("submit", (event) => {

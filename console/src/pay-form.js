@@ -27,16 +27,43 @@ function readText(name, maxChars) {
   return text;
 }
 
+/** A longer list of suggestions makes the browser slow. */
+const MAX_SUGGESTION_COUNT = 1_100;
+
+/** @type {Map<string, string>} The names of the other accounts, by their lower case. */
+const payeeNames = new Map();
+
 /**
- * Returns the registered name of the other member that `text` names in any letter case.
+ * Makes `names` the valid payees. The inputs that suggest them list those that contain the typed text.
+ * @param {string[]} names
+ */
+export function setPayeeNames(names) {
+  for (const name of names) {
+    payeeNames.set(name.toLowerCase(), name);
+  }
+  /** @param {string} text */
+  const showSuggestions = (text) => {
+    const matches = [...payeeNames].filter(([key]) => key.includes(text.trim().toLowerCase()));
+    getElement("members", HTMLElement).replaceChildren(
+      ...matches.slice(0, MAX_SUGGESTION_COUNT).map(([, name]) => new Option(name)),
+    );
+  };
+  showSuggestions("");
+  if (names.length > MAX_SUGGESTION_COUNT) {
+    document.addEventListener("input", ({ target }) => {
+      if (target instanceof HTMLInputElement && target.list?.id === "members") {
+        showSuggestions(target.value);
+      }
+    });
+  }
+}
+
+/**
+ * Returns the registered name of the other account that `text` names in any letter case.
  * @param {string} text
  */
 export function findMemberName(text) {
-  const names = Array.from(
-    getElement("members", HTMLDataListElement).options,
-    ({ value }) => value,
-  );
-  return names.find((name) => name.toLowerCase() === text.toLowerCase());
+  return payeeNames.get(text.toLowerCase());
 }
 
 /**

@@ -1,6 +1,6 @@
 # Checkpoints that span several blocks
 
-This design is model-checked, and not built yet.
+This design is model-checked. We built [a simpler one](light-accounts-in-members.md), without deltas, slots or postponed deadlines.
 
 ## The problem
 

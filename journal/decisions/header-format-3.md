@@ -114,5 +114,5 @@ Its only ancestor is its parent. If that parent is a seal, the ancestor is the s
 `scripts/create-format-3-vectors.py` generates `fixtures/format-3/vectors.txt`, and `cargo test -p kupari-types --test format3` requires the same bytes from Rust.
 The two share no code, but have one author. The script only encodes, and validates nothing.
 
-No account has a lower limit of rows or payees yet. `row_count` and `pair_count` are in the header, so such a limit needs no change of the format.
+A [light account](light-accounts-in-members.md) has lower limits of rows and payees, which endorsers check by `row_count` and `pair_count` in the header. Its empty chain has 32 zero bytes as its digest.
 Payers commit to an empty list of failed ids, because members back theirs up in another way.

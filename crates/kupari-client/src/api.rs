@@ -16,7 +16,10 @@ mod status;
 pub use access::{
     ApprovalRequest, AuditEntry, AuditPage, AuditQuery, NewToken, Permission, Token, TokenList,
 };
-pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
+pub use account::{
+    Account, AccountPage, AccountQuery, Acknowledgement, Balance, BalanceAlert, Member, MemberList,
+    NewBalanceAlert,
+};
 pub use check::{DuplicateCriterion, DuplicateQuery, PaymentCheck, PaymentCheckList};
 pub use deposit::{Deposit, NewDeposit};
 pub use event::{

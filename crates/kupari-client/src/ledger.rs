@@ -17,9 +17,10 @@ use kupari_types::ledger::api::{
     TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, SettledHead,
-    SettledHeadQuery, Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer,
-    TimeAnswer, Transaction, UpdateAnswer, UpdateQuery,
+    AccountStatus, Block, HeadCollector, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate,
+    LedgerView, LightList, LightQuery, LightRecord, LightView, SettledHead, SettledHeadQuery,
+    Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer, TimeAnswer,
+    Transaction, UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
@@ -193,22 +194,48 @@ impl LedgerClient {
         time_ms: u64,
     ) -> Result<LedgerUpdate, LedgerError> {
         let (membership, view) = (&self.membership, self.get_current_view(nonce).await?);
-        let (after, head_indexes) = (view.get_block_id(), vec![0; view.accounts.len()]);
-        let query = UpdateQuery { after, head_indexes, time_ms, ..UpdateQuery::default() };
-        let verify_answer = |answer: UpdateAnswer| {
-            let signed_view = answer.view.expand(None)?;
-            let (signature, view) = (signed_view.signature(), signed_view.verify(membership)?);
-            let entries = answer.heads?.verify_entries(membership, &view)?;
-            view.contains_block(after).then(|| LedgerUpdate {
-                view: view.into(),
-                signature,
-                entries,
-            })
-        };
-        self.fetch_update(&query)
-            .await?
-            .and_then(verify_answer)
-            .ok_or(LedgerError::Malformed(StatusCode::OK))
+        let mut heads = HeadCollector::new(vec![0; view.accounts.len()].into());
+        let (mut view, mut has_view) = (view, false);
+        loop {
+            let (after, head_indexes) = (view.get_block_id(), Some(heads.indexes().clone()));
+            let query = UpdateQuery { after, has_view, head_indexes, time_ms, wait_ms: 0 };
+            let verify_answer = |answer: UpdateAnswer| {
+                let signed_view = answer.view.expand(Some(&view))?;
+                let (signature, view) = (signed_view.signature(), signed_view.verify(membership)?);
+                let entries = answer.heads?.verify_entries(membership, &view)?;
+                view.contains_block(after).then_some((view, signature, entries))
+            };
+            let page = self.fetch_update(&query).await?.and_then(verify_answer);
+            let (latest, signature, entries) =
+                page.ok_or(LedgerError::Malformed(StatusCode::OK))?;
+            if let Some(entries) = heads.add_page(&latest, entries) {
+                return Ok(LedgerUpdate { view: latest.into(), signature, entries });
+            }
+            (view, has_view) = (latest, true);
+        }
+    }
+
+    /// Returns the verified state of the light `account`, which was the latest at some time during this call if
+    /// `nonce` is random. Its record enters the directory of this client's membership.
+    pub async fn fetch_light_view(
+        &self,
+        account: AccountId,
+        nonce: u64,
+    ) -> Result<LightView, LedgerError> {
+        let request = self.connection.create_get_request(&format!("light-accounts/{account}"));
+        let is_requested = |view: &LightView| (view.id, view.nonce) == (account, nonce);
+        let view = self.fetch_statement(request.query(&[("nonce", nonce)]), is_requested).await?;
+        self.height.store(view.height, Ordering::Relaxed);
+        Ok(view)
+    }
+
+    /// Returns the verified light accounts that `query` selects. They enter the directory of this client's membership.
+    pub async fn find_light_accounts(
+        &self,
+        query: LightQuery,
+    ) -> Result<Vec<(AccountId, Arc<LightRecord>, AccountStatus)>, LedgerError> {
+        let request = self.connection.create_post_request("light-accounts", encode(&query));
+        Ok(self.fetch_statement(request, |list: &LightList| list.query == query).await?.accounts)
     }
 
     /// Shows the ledger a `view` that it published earlier. A ledger that no longer has that block
@@ -337,6 +364,11 @@ impl LedgerClient {
         // The answer also proves that this ledger belongs to the genesis file.
         self.get_height(0).await?;
         let status = self.submit_transaction(sender, transaction).await?;
+        // No block executes a part of an upload before its last part has arrived.
+        if matches!(transaction, Transaction::UploadCheckpoint(part) if part.index + 1 < part.count)
+        {
+            return Ok(self.height.load(Ordering::Relaxed));
+        }
         self.wait_for_execution(sender, transaction, status).await
     }
 

@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::download::StatementDownload;
 use crate::api::{
-    Balance, BulkRequest, BulkResponse, BulkResult, Deposit, ErrorCode, Member, MemberList,
-    NewBalanceAlert, NewDeposit, NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument,
-    Status, Submission, encode_path_segment,
+    AccountPage, AccountQuery, Balance, BulkRequest, BulkResponse, BulkResult, Deposit, ErrorCode,
+    Member, MemberList, NewBalanceAlert, NewDeposit, NewPayment, Payment, Problem, REPLAYED_HEADER,
+    ReceiptDocument, Status, Submission, encode_path_segment,
 };
 use crate::{TrustRoots, create_http_client};
 
@@ -262,6 +262,11 @@ impl NodeClient {
     pub async fn list_members(&self) -> Result<Vec<Member>, NodeError> {
         let request = self.create_request(Method::GET, &["v1", "members"]);
         Ok(fetch_json::<MemberList>(request).await?.data)
+    }
+
+    /// Returns one page of the members and light accounts.
+    pub async fn list_accounts(&self, query: &AccountQuery) -> Result<AccountPage, NodeError> {
+        fetch_json(self.create_request(Method::GET, &["v1", "accounts"]).query(query)).await
     }
 
     /// Makes the member submit a checkpoint to the ledger now.

@@ -66,6 +66,13 @@ pub(crate) struct Account {
     pub(crate) writer_record: WriterRecord,
 }
 
+/// A light account that has not been opened.
+impl Default for Account {
+    fn default() -> Self {
+        Self::from_view(&AccountView::default())
+    }
+}
+
 impl Account {
     /// Rebuilds the account of `view`. A seal that is under way loses its candidates and reports.
     pub(crate) fn from_view(view: &AccountView) -> Self {
@@ -173,13 +180,16 @@ impl Account {
         }
     }
 
-    /// Starts closing and returns the bond, unless the account was slashed before.
-    pub(crate) fn slash_bond(&mut self, height: u64, closing_height: u64) -> Option<u64> {
-        if std::mem::replace(&mut self.is_slashed, true) {
-            return None;
+    /// Takes and returns the bond, unless the account was slashed before.
+    pub(crate) fn slash_bond(&mut self) -> Option<u64> {
+        (!std::mem::replace(&mut self.is_slashed, true)).then(|| std::mem::take(&mut self.bond))
+    }
+
+    /// Moves the bond and the rewards to the wallet, unless the account is slashed.
+    pub(crate) fn return_bond(&mut self) {
+        if !self.is_slashed {
+            self.wallet += u128::from(std::mem::take(&mut self.bond)) + self.rewarded;
         }
-        self.start_closing(height, closing_height);
-        Some(std::mem::take(&mut self.bond))
     }
 
     /// Updates the generation and a seal, because the `accepted` head of `member` has advanced.

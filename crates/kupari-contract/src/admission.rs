@@ -36,19 +36,20 @@ impl Contract {
         let ApplicationTerms { member, owner_key, addresses } = terms;
         // Another application may have taken the name or a key since.
         if self.state.governance.is_dissolved
+            || self.has_opened_name(&member.name)
             || self.membership.validate_new_member(&member).is_err()
         {
             return;
         }
         self.update_roster(|roster| roster.admit_member(member));
         let (membership, state) = (&self.membership, &mut self.state);
-        let new_accounts = membership.registry.accounts().skip(state.accounts.len());
+        let new_accounts = membership.registry.accounts().skip(state.accounts.members().len());
         let new_views =
             Vec::from_iter(new_accounts.map(|it| membership.create_opening_account(it)));
-        state.accounts.extend(new_views.iter().map(Account::from_view));
-        state.accepted.add_accounts(state.accounts.len(), membership.config.network_id());
+        state.accounts.members_mut().extend(new_views.iter().map(Account::from_view));
+        state.accepted.add_accounts(state.accounts.members().len(), membership.config.network_id());
         let (account, governance) =
-            (AccountId(state.accounts.len() as u32 - 1), &mut state.governance);
+            (AccountId(state.accounts.members().len() as u32 - 1), &mut state.governance);
         governance.arrivals.insert(account);
         governance.earlier_settlement_counts.insert(account, state.settlements.count);
         governance.addresses.insert(account, AddressRecord { serial: 0, addresses });

@@ -7,17 +7,18 @@ use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
     AccountView, ApplicationError, Block, FormatVersion, FraudProof, FraudProofError, Governance,
-    LedgerStatement, LedgerView, Lineage, NEWEST_FORMAT_VERSION, SettlementBlock,
+    LedgerStatement, LedgerView, Lineage, NEWEST_FORMAT_VERSION, OpeningError, SettlementBlock,
     SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{
-    AccountId, CertificateVerifier, Cut, CutEntry, CutError, Digest, Generation, Membership,
+    AccountId, AccountMap, CertificateVerifier, Cut, CutError, Digest, Generation, Membership,
 };
 
 use crate::account::Account;
+use crate::light::LightState;
 use crate::settlement::{MaturedCut, SettlementQueue};
 use crate::transfers::{TransferLog, merge_transfers};
-use crate::{AuthenticatedTransaction, checkpoint, v7};
+use crate::{AuthenticatedTransaction, v7};
 
 /// The reporter gets one part in this many of a slashed bond. A Byzantine member can report itself through
 /// an accomplice, so most of the bond must go to nobody.
@@ -90,6 +91,12 @@ pub enum ExecutionError {
     ApplicationsClosed,
     #[error("the issuer has not confirmed application {0}, or it has lapsed or been admitted")]
     UnknownApplication(Digest),
+    #[error("cannot open the light account {0:?}: {1}")]
+    InvalidOpening(String, OpeningError),
+    #[error("the owner of a light account can only close it")]
+    NeedsMember,
+    #[error("part {0} of the checkpoint does not follow an accepted part")]
+    UnexpectedPart(u16),
 }
 
 /// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
@@ -103,14 +110,16 @@ pub struct ContractState {
     pub(crate) checkpoint_height: u64,
     pub(crate) is_halted: bool,
     pub(crate) forfeited: u128,
-    pub(crate) accounts: Vec<Account>,
+    pub(crate) accounts: AccountMap<Account>,
     /// The merge of every accepted checkpoint.
     pub(crate) accepted: Cut,
     pub(crate) settlements: SettlementQueue,
     #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) legacy_restore: v7::RestoreState,
-    #[borsh(deserialize_with = "v7::decode_suffix", serialize_with = "v7::encode_suffix")]
+    #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) governance: Governance,
+    #[borsh(deserialize_with = "v7::decode_suffix", serialize_with = "v7::encode_suffix")]
+    pub(crate) light: LightState,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -166,7 +175,7 @@ impl Contract {
             checkpoint_height: view.checkpoint_height,
             is_halted: view.is_halted,
             forfeited: view.forfeited,
-            accounts: view.accounts.iter().map(Account::from_view).collect(),
+            accounts: view.iter_accounts().map(|(id, it)| (id, Account::from_view(it))).collect(),
             accepted: Cut::new(&membership),
             settlements: SettlementQueue {
                 count: view.settlement_count,
@@ -175,6 +184,7 @@ impl Contract {
             },
             legacy_restore: v7::RestoreState::default(),
             governance: Governance::clone(&view.governance),
+            light: LightState::from_views(&membership, &view.light),
         };
         Self::from_state(membership, signer, state, merge_transfers(earlier_transfers, view))
     }
@@ -187,6 +197,7 @@ impl Contract {
         transfers: Vec<WalletTransfer>,
     ) -> Self {
         let membership = membership.with_roster(&state.governance.roster);
+        membership.registry.light().insert_all(&state.light.views);
         let verifier = CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY);
         let (transfers, supported_version) = (TransferLog::new(transfers), NEWEST_FORMAT_VERSION);
         Self { membership, signer, verifier, state, transfers, supported_version }
@@ -231,7 +242,7 @@ impl Contract {
     /// Returns the public state after the latest block.
     pub fn create_view(&self) -> LedgerView {
         let state = &self.state;
-        let accounts = self.membership.registry.accounts().zip(&state.accounts);
+        let accounts = self.membership.registry.accounts().zip(state.accounts.members());
         LedgerView {
             height: state.height,
             time_ms: state.time_ms,
@@ -247,6 +258,7 @@ impl Contract {
             transfer_count: self.transfers().len() as u64,
             recent_transfers: self.transfers.get_recent_transfers().to_vec(),
             governance: Arc::new(state.governance.clone()),
+            light: state.light.views.clone(),
             legacy_suffix: Default::default(),
         }
     }
@@ -258,7 +270,7 @@ impl Contract {
         time_ms: u64,
         transactions: Vec<AuthenticatedTransaction>,
     ) -> ExecutedBlock {
-        let previous_view = self.create_view();
+        let (previous_view, baseline) = (self.create_view(), self.create_baseline());
         let (height, previous) = (previous_view.height + 1, previous_view.block_digest);
         (self.state.height, self.state.time_ms) = (height, time_ms);
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
@@ -277,7 +289,9 @@ impl Contract {
             statuses.push(TransactionStatus { id, outcome });
         }
         self.state.block_digest = block.compute_digest(&self.membership);
-        let (mut matured, mut has_started_window) = (None, false);
+        let mut matured = None;
+        self.state.light.upload.take_if(|upload| upload.height < height);
+        self.start_light_seals();
         if !self.state.is_halted {
             self.advance_demands();
             self.finish_seals();
@@ -287,7 +301,12 @@ impl Contract {
             self.advance_upgrade();
             self.return_bonds();
             matured = self.pay_out_funds();
-            has_started_window = self.start_window(&previous_view, matured.is_some());
+        }
+        self.finish_light_accounts(&baseline);
+        let has_started_window =
+            !self.state.is_halted && self.start_window(&previous_view, matured.is_some());
+        if has_started_window {
+            self.start_light_window();
         }
         let view = Arc::new(self.create_view());
         ExecutedBlock { block, view, statuses, has_started_window, matured }
@@ -309,6 +328,11 @@ impl Contract {
             Transaction::SubmitLocks { payer, head, batches } => {
                 self.add_locks(get_sender(), *payer, head.as_ref(), batches)
             }
+            Transaction::SubmitLightLocks(submissions) => {
+                Ok(self.add_light_locks(get_sender(), submissions))
+            }
+            Transaction::UploadCheckpoint(part) => self.add_checkpoint_part(get_sender(), part),
+            Transaction::OpenLightAccounts(applications) => self.open_light_accounts(applications),
             Transaction::ReportSeals(reports) => Ok(self.add_reports(get_sender(), reports)),
             Transaction::Deposit { .. }
             | Transaction::Credit { .. }
@@ -356,23 +380,6 @@ impl Contract {
         Some(*used.unwrap_or(&transfers[0]))
     }
 
-    /// Merges all of `entries` or none. Returns whether the accepted cut advanced.
-    pub(crate) fn merge_checkpoint(
-        &mut self,
-        entries: &[CutEntry],
-    ) -> Result<bool, ExecutionError> {
-        let has_advanced = checkpoint::merge_entries(
-            &self.membership,
-            &mut self.verifier,
-            &mut self.state,
-            entries,
-        )?;
-        if has_advanced {
-            self.state.checkpoint_height = self.state.height;
-        }
-        Ok(has_advanced)
-    }
-
     pub(crate) fn execute_transfer(
         &mut self,
         transfer: WalletTransfer,
@@ -381,7 +388,7 @@ impl Contract {
         if !self.transfers.validate_transfer(&transfer)? {
             return Ok(false);
         }
-        let account = &mut self.state.accounts[member.index()];
+        let account = &mut self.state.accounts[member];
         match kind {
             TransferKind::Deposit => account.add_deposit(amount)?,
             TransferKind::Credit => account.wallet += u128::from(amount),
@@ -399,15 +406,17 @@ impl Contract {
         proof: &FraudProof,
         reporter: Option<AccountId>,
     ) -> bool {
-        let closing_height = compute_closing_height(&self.membership, self.state.height);
+        let mut bonds = Vec::new();
+        for offender in proof.get_offenders() {
+            bonds.extend(self.state.accounts[offender].slash_bond());
+            self.close_account(offender);
+        }
         let state = &mut self.state;
-        let bonds: Vec<u64> = (proof.get_offenders().iter())
-            .filter_map(|offender| {
-                state.accounts[offender.index()].slash_bond(state.height, closing_height)
-            })
-            .collect();
-        let reporter = reporter.filter(|&member| !state.governance.roster.is_unbonded(member));
-        let reporter = reporter.map(|member| &mut state.accounts[member.index()]);
+        let reporter = reporter.filter(|&reporter| match reporter.is_light() {
+            true => state.accounts[reporter].bond > 0,
+            false => !state.governance.roster.is_unbonded(reporter),
+        });
+        let reporter = reporter.map(|member| &mut state.accounts[member]);
         let mut reporter = reporter.filter(|account| !account.is_slashed);
         for &bond in &bonds {
             let reward = reporter.as_mut().map_or(0, |account| {
@@ -426,13 +435,17 @@ impl Contract {
         let ContractState { height, time_ms, .. } = self.state;
         let ContractState { accounts, accepted, settlements, .. } = &mut self.state;
         let cut = settlements.pop_matured_cut(height, time_ms);
-        for (member, account) in self.membership.registry.accounts().zip(accounts.iter_mut()) {
+        for (member, account) in self.membership.registry.accounts().zip(accounts.members_mut()) {
             if let Some(&flows) = cut.as_ref().and_then(|cut| cut.flows.get(member.index())) {
                 account.mature_flows(flows);
             }
             account.release_funds(height, accepted.get_outflow(member));
         }
-        Some(self.create_matured_cut(cut?.checkpoint_height))
+        let (cut, parameters) = (cut?, self.membership.config.genesis().parameters);
+        self.mature_light_flows(
+            cut.maturity_height.saturating_sub(parameters.challenge_window_blocks),
+        );
+        Some(self.create_matured_cut(cut.checkpoint_height))
     }
 
     /// Returns this block's settlement, of the cut that the block at `checkpoint_height` accepted.
@@ -441,7 +454,13 @@ impl Contract {
         let SettlementQueue { count: number, time_ms, .. } = self.state.settlements;
         MaturedCut {
             block: SettlementBlock { number, height, time_ms, block_digest, checkpoint_height },
-            accounts: self.state.accounts.iter().map(Account::create_settled_account).collect(),
+            accounts: self
+                .state
+                .accounts
+                .members()
+                .iter()
+                .map(Account::create_settled_account)
+                .collect(),
         }
     }
 

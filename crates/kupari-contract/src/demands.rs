@@ -19,7 +19,7 @@ impl Contract {
         let (deadline_height, mut has_changed) = (state.height + DEMAND_BLOCK_COUNT, false);
         for signed in headers {
             let (payer, index) = (signed.header.payer, signed.header.index);
-            let account = &state.accounts[payer.index()];
+            let account = &state.accounts[payer];
             if account.is_active()
                 && account.seal.is_none()
                 && signed.header.generation() == account.generation
@@ -45,7 +45,7 @@ impl Contract {
             demands.retain(|demand| demand.index > state.accepted.get_index(payer));
             let Some(first) = demands.first() else { return false };
             let (is_due, account) =
-                (first.deadline_height <= state.height, &mut state.accounts[payer.index()]);
+                (first.deadline_height <= state.height, &mut state.accounts[payer]);
             // Closing needs one more generation.
             if is_due && account.is_active() && account.seal.is_none() {
                 if account.generation < MAX_GENERATION - 1 {
@@ -58,8 +58,8 @@ impl Contract {
             }
             !is_due
         });
-        let closing_payers = governance.demanded_seals.iter();
-        let closing_payers = closing_payers.filter(|it| !state.accounts[it.index()].is_active());
+        let closing_payers = governance.demanded_seals.iter().copied();
+        let closing_payers = closing_payers.filter(|&it| !state.accounts[it].is_active());
         for payer in Vec::from_iter(closing_payers) {
             self.start_seal_window(payer);
         }
@@ -67,10 +67,8 @@ impl Contract {
 
     /// Starts the closing window of the seal of `payer` in this block, if it has none. Returns whether it did.
     pub(crate) fn start_seal_window(&mut self, payer: AccountId) -> bool {
-        let was_demanded = self.state.governance.demanded_seals.remove(payer);
-        if let Some(seal) =
-            self.state.accounts[payer.index()].seal.as_mut().filter(|_| was_demanded)
-        {
+        let was_demanded = self.state.governance.demanded_seals.remove(&payer);
+        if let Some(seal) = self.state.accounts[payer].seal.as_mut().filter(|_| was_demanded) {
             seal.start_height = self.state.height;
         }
         was_demanded

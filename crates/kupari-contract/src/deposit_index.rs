@@ -1,22 +1,25 @@
 //! Each member's deposits, for a member whose feed lacks some that no view lists any more, and the
 //! ids of its transfers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::Membership;
 use kupari_types::ledger::api::{
     DepositList, DepositQuery, DepositTotal, MAX_DEPOSIT_LIMIT, TransferIdList, TransferIdQuery,
 };
-use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
+use kupari_types::ledger::{BlockId, LedgerView, TransferKind, WalletTransfer};
+use kupari_types::{AccountId, AccountMap, Membership};
 
 /// The deposits in a prefix of [`Contract::transfers`](crate::Contract::transfers). A clone shares them.
 #[derive(Clone, Default)]
 pub struct DepositIndex {
     transfer_count: usize,
-    /// By member, oldest first.
-    deposits: Vec<Arc<Vec<DepositTotal>>>,
-    /// The deposits and credits by member, oldest first.
-    transfers: Vec<Arc<Vec<WalletTransfer>>>,
+    /// The block of the latest view.
+    block: BlockId,
+    /// Oldest first.
+    deposits: AccountMap<Arc<Vec<DepositTotal>>>,
+    /// The deposits and credits, oldest first.
+    transfers: AccountMap<Arc<Vec<WalletTransfer>>>,
 }
 
 impl DepositIndex {
@@ -27,49 +30,53 @@ impl DepositIndex {
         view: &LedgerView,
         transfers: &[WalletTransfer],
     ) {
-        self.deposits.resize_with(membership.registry.account_count(), Arc::default);
+        let account_count = membership.registry.account_count();
+        self.deposits.members_mut().resize_with(account_count, Arc::default);
+        self.transfers.members_mut().resize_with(account_count, Arc::default);
         let transfers = &transfers[std::mem::replace(&mut self.transfer_count, transfers.len())..];
-        self.transfers.resize_with(self.deposits.len(), Arc::default);
         for transfer in transfers {
-            Arc::make_mut(&mut self.transfers[transfer.member.index()]).push(*transfer);
+            Arc::make_mut(&mut self.transfers[transfer.member]).push(*transfer);
         }
         let is_deposit = |transfer: &&WalletTransfer| transfer.kind == TransferKind::Deposit;
-        let mut known_totals = Vec::from_iter(membership.registry.accounts().map(|member| {
+        let changed =
+            view.iter_changed_accounts(std::mem::replace(&mut self.block, view.get_block_id()));
+        let mut unknown_totals = BTreeMap::from_iter(changed.map(|(id, account)| {
+            let member_deposit = membership.registry.find_record(id).map(|it| it.deposit_minor);
             let opening_deposit =
-                membership.registry.find_record(member).map_or(0, |it| it.deposit_minor);
-            self.get_total(member.index()) + u128::from(opening_deposit)
+                member_deposit.or(view.light.get(id).map(|it| it.record.deposit_minor));
+            let known_total = self.get_total(id) + u128::from(opening_deposit.unwrap_or(0));
+            (id, account.deposited.saturating_sub(known_total))
         }));
         for deposit in transfers.iter().filter(is_deposit) {
-            known_totals[deposit.member.index()] += u128::from(deposit.amount);
+            let total = unknown_totals.entry(deposit.member).or_default();
+            *total = total.saturating_sub(deposit.amount.into());
         }
         // Only a transfer whose id a restore has lost has the amount 0.
         let forgotten_index = transfers.iter().position(|transfer| transfer.amount == 0);
         let (earlier, later) = transfers.split_at(forgotten_index.unwrap_or(0));
         for deposit in earlier.iter().filter(is_deposit) {
-            self.add_deposit(deposit.member.index(), deposit.amount.into(), deposit.height);
+            self.add_deposit(deposit.member, deposit.amount.into(), deposit.height);
         }
-        for (index, account) in view.accounts.iter().enumerate() {
-            self.add_deposit(index, account.deposited.saturating_sub(known_totals[index]), 0);
-        }
+        unknown_totals.into_iter().for_each(|(account, total)| self.add_deposit(account, total, 0));
         for deposit in later.iter().filter(is_deposit) {
-            self.add_deposit(deposit.member.index(), deposit.amount.into(), deposit.height);
+            self.add_deposit(deposit.member, deposit.amount.into(), deposit.height);
         }
     }
 
-    fn get_total(&self, member_index: usize) -> u128 {
-        self.deposits[member_index].last().map_or(0, |deposit| deposit.total)
+    fn get_total(&self, account: AccountId) -> u128 {
+        self.deposits[account].last().map_or(0, |deposit| deposit.total)
     }
 
-    fn add_deposit(&mut self, member_index: usize, amount: u128, height: u64) {
+    fn add_deposit(&mut self, account: AccountId, amount: u128, height: u64) {
         if amount > 0 {
-            let total = self.get_total(member_index) + amount;
-            Arc::make_mut(&mut self.deposits[member_index]).push(DepositTotal { total, height });
+            let total = self.get_total(account) + amount;
+            Arc::make_mut(&mut self.deposits[account]).push(DepositTotal { total, height });
         }
     }
 
     /// Answers `query`, unless its member is out of range.
     pub fn list_deposits(&self, query: DepositQuery) -> Option<DepositList> {
-        let deposits = self.deposits.get(query.member.index())?;
+        let deposits = self.deposits.get(query.member)?;
         let start = deposits.partition_point(|deposit| deposit.total <= query.after_total);
         let page = deposits[start..].iter().take(MAX_DEPOSIT_LIMIT).copied();
         let deposits = page.take_while(|deposit| deposit.height <= query.block_height).collect();
@@ -78,7 +85,7 @@ impl DepositIndex {
 
     /// Answers `query`, unless its member is out of range.
     pub fn list_transfer_ids(&self, query: TransferIdQuery) -> Option<TransferIdList> {
-        let transfers = self.transfers.get(query.member.index())?.iter();
+        let transfers = self.transfers.get(query.member)?.iter();
         let selected = transfers.filter(|transfer| transfer.amount == query.amount);
         let ids = selected.map(|transfer| (transfer.kind, transfer.id)).collect();
         Some(TransferIdList { query, ids })
@@ -87,8 +94,8 @@ impl DepositIndex {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Digest;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{AccountId, Digest};
 
     use super::*;
 

@@ -42,7 +42,7 @@ impl Contract {
         for &(pair, signed) in requests {
             let (ballot, record) = (signed.request.get_ballot(), signed.get_record());
             let promised = governance.promised_ballots.get(&pair).copied().unwrap_or(0);
-            let stored = &mut self.state.accounts[pair.index()].writer_record;
+            let stored = &mut self.state.accounts[pair].writer_record;
             // Witnesses check no signature, so an invalid one is not the reporter's fault.
             if (ballot > promised || record > Some(*stored)) && signed.verify(membership, pair) {
                 governance.promised_ballots.insert(pair, promised.max(ballot));
@@ -64,7 +64,7 @@ impl Contract {
             let (found, expected) = (committee_version, current_version);
             return Err(ExecutionError::WrongCommittee { found, expected });
         }
-        self.state.accounts[sender.index()].swap_writer_record(expected, record)
+        self.state.accounts[sender].swap_writer_record(expected, record)
     }
 
     /// Starts or ends a handover. A block starts at most one epoch.
@@ -85,7 +85,7 @@ impl Contract {
             .retain(|_, ready_height| height < *ready_height + READY_BLOCK_COUNT);
         let accounts = &self.state.accounts;
         governance.arrivals =
-            governance.arrivals.iter().filter(|it| accounts[it.index()].is_active()).collect();
+            governance.arrivals.iter().filter(|&it| accounts[it].is_active()).collect();
         let Some(next) = governance.find_next_committee(&self.membership) else {
             (governance.ready_heights, governance.stall_height) = Default::default();
             return;
@@ -122,7 +122,9 @@ impl Contract {
 
     /// Lets a reserve of an earlier release take claims from epoch 0 on.
     fn keep_earlier_claims(&mut self) {
-        for (payer, account) in self.membership.registry.accounts().zip(&self.state.accounts) {
+        for (payer, account) in
+            self.membership.registry.accounts().zip(self.state.accounts.members())
+        {
             if account.reservation.is_some() && account.seal.is_none() {
                 self.state.governance.claim_epochs.entry(payer).or_insert(0);
             }
@@ -152,7 +154,8 @@ impl Contract {
         if governance.is_dissolved
             && governance.first_bonded_epoch < Epoch::MAX
             && !governance.expiries.iter().any(is_final)
-            && state.accounts.iter().all(|account| account.seal.is_none())
+            && state.accounts.members().iter().all(|account| account.seal.is_none())
+            && !state.light.has_seals()
         {
             governance
                 .expiries
@@ -168,7 +171,7 @@ impl Contract {
                 || compute_closing_height(membership, closing_height) <= state.height
         };
         let mut unbonded = Vec::new();
-        for (member, account) in membership.registry.accounts().zip(&mut state.accounts) {
+        for (member, account) in membership.registry.accounts().zip(state.accounts.members_mut()) {
             let mut bonded_epochs = governance.first_bonded_epoch..=membership.epoch();
             if account.status == AccountStatus::Closed
                 && account.seal.is_none()
@@ -177,8 +180,7 @@ impl Contract {
                 && !bonded_epochs.any(|epoch| membership.is_endorser(epoch, member))
                 && account.closing_height.is_some_and(|height| is_late(member, height))
             {
-                let bond = std::mem::take(&mut account.bond);
-                account.wallet += u128::from(bond) + account.rewarded;
+                account.return_bond();
                 unbonded.push(member);
             }
         }

@@ -8,10 +8,13 @@
 mod account;
 mod admission;
 mod checkpoint;
+mod checkpoint_parts;
 mod contract;
 mod demands;
 mod deposit_index;
 mod handover;
+mod incoming_index;
+mod light;
 mod limits;
 mod memory_ledger;
 mod mempool;
@@ -26,9 +29,12 @@ mod upgrade;
 pub mod v1;
 pub mod v7;
 
+pub use checkpoint_parts::split_checkpoint;
 pub use contract::{Contract, ContractState, ExecutedBlock, ExecutionError};
 pub use deposit_index::DepositIndex;
-pub use limits::{Limits, MAX_BLOCK_BYTES};
+pub use incoming_index::IncomingIndex;
+pub use light::LIGHT_SEALS_PER_BLOCK;
+pub use limits::{Limits, MAX_BLOCK_BYTES, MAX_BULK_BYTES, MAX_LIGHT_LOCK_COUNT, MAX_PART_COUNT};
 pub use memory_ledger::MemoryLedger;
 pub use mempool::Mempool;
 pub use restore::{HeadPool, IncompleteCut};

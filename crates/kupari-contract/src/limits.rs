@@ -27,6 +27,15 @@ pub(crate) const HEAD_WORK: usize = 50;
 /// The work of the checkpoint lane: 4,096 heads and as many locks.
 pub(crate) const CHECKPOINT_LANE_WORK: usize = 4_096 * (HEAD_WORK + 1);
 
+/// The largest part of an upload, or list of openings: half the checkpoint lane.
+pub const MAX_BULK_BYTES: usize = 6 << 20;
+/// The most work of one part.
+pub(crate) const MAX_PART_WORK: usize = CHECKPOINT_LANE_WORK / 2;
+/// The most parts of one upload.
+pub const MAX_PART_COUNT: u16 = 128;
+/// The most payers in one [`Transaction::SubmitLightLocks`].
+pub const MAX_LIGHT_LOCK_COUNT: usize = 256;
+
 /// One per node of a member.
 pub(crate) const QUEUED_CHECKPOINTS_PER_MEMBER: usize = 3;
 const MAX_QUEUED_CHECKPOINT_BYTES: usize = 512 << 20;
@@ -45,7 +54,7 @@ const MAX_VARINT_BYTES: usize = 10;
 /// The limits that depend on the committee's size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// Bounds the encoding of every valid transaction.
+    /// Bounds the encoding of every valid transaction, except those that [`MAX_BULK_BYTES`] bounds.
     pub max_transaction_bytes: usize,
     /// The number of checkpoints that fit in a block, however large and costly they are.
     pub checkpoints_per_block: usize,
@@ -77,6 +86,11 @@ impl Limits {
             seal_bytes_per_member: PROOF_LANE_BYTES / member_count,
             seal_transactions_per_member: SEAL_TRANSACTIONS_PER_MEMBER,
         }
+    }
+
+    /// Returns the size of the largest transaction of any kind.
+    pub fn get_max_body_bytes(&self) -> usize {
+        self.max_transaction_bytes.max(MAX_BULK_BYTES)
     }
 
     /// Bounds the bytes that `transaction` uses of a lane once it is signed.

@@ -4,28 +4,35 @@
 //! view shows its effect.
 
 mod checkpoint_lane;
+mod light_lane;
 mod owner_lane;
 mod proof_lane;
 mod seal_lane;
+mod upload_lane;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
-use kupari_types::ledger::{LedgerView, Transaction};
+use kupari_types::ledger::{LedgerView, OwnerAction, Transaction};
 use kupari_types::{AccountId, Digest, Membership};
 
-use self::checkpoint_lane::CheckpointLane;
+use self::checkpoint_lane::{CheckpointLane, LaneBudget};
+use self::light_lane::LightLane;
 use self::owner_lane::OwnerLane;
 use self::proof_lane::ProofLane;
 use self::seal_lane::SealLane;
+use self::upload_lane::UploadLane;
 use crate::limits::{ACCOUNT_TRANSACTIONS_PER_MEMBER, CREDITS_PER_BLOCK};
-use crate::{AdmissionError, AuthenticatedTransaction, ExecutedBlock};
+use crate::{AdmissionError, AuthenticatedTransaction, ExecutedBlock, MAX_BLOCK_BYTES};
 
 /// The number of blocks for which a `reference_height` is valid. An outcome is kept for as long
 /// after its block, so an executed transaction is either recognized or too old.
 const REFERENCE_LIFETIME_BLOCKS: u64 = 32;
+
+/// Bounds the bytes of a signed block besides its transactions.
+const BLOCK_OVERHEAD_BYTES: usize = 256;
 
 /// The transactions that wait for a block, and the outcomes of recent ones.
 ///
@@ -47,12 +54,14 @@ pub struct Mempool {
     account_transactions: Vec<Vec<AuthenticatedTransaction>>,
     checkpoints: CheckpointLane,
     seals: SealLane,
+    uploads: UploadLane,
+    light: LightLane,
 }
 
 impl Mempool {
     /// Returns an empty mempool for the block after `view`.
     pub fn new(membership: Arc<Membership>, view: Arc<LedgerView>) -> Self {
-        let membership = membership.with_roster(&view.governance.roster);
+        let membership = membership.with_view(&view);
         Self {
             start_height: view.height,
             view,
@@ -63,6 +72,8 @@ impl Mempool {
             seals: SealLane::new(&membership),
             proofs: ProofLane::new(membership.clone()),
             owners: OwnerLane::default(),
+            uploads: UploadLane::default(),
+            light: LightLane::default(),
             membership,
         }
     }
@@ -101,6 +112,17 @@ impl Mempool {
                 self.proofs.register_proof(id, proof, sender)?;
                 self.proofs.push(transaction);
             }
+            (Transaction::Owner(signed), _) if signed.request.account.is_light() => {
+                let (account, request) = (signed.request.account, &signed.request);
+                if request.action != OwnerAction::Leave {
+                    return Err(AdmissionError::NeedsMember);
+                } else if !signed.verify(&self.membership, &self.view.governance) {
+                    return Err(AdmissionError::NotOwner(account));
+                } else if request.expiry_height <= max {
+                    return Err(AdmissionError::ObsoleteRequest);
+                }
+                self.light.push(account, transaction)?;
+            }
             (Transaction::Owner(signed), _) => {
                 let (membership, view, signed) = (&self.membership, &self.view, signed.clone());
                 if let Some(status) = self.owners.push(membership, view, &signed, transaction)? {
@@ -108,6 +130,15 @@ impl Mempool {
                 }
             }
             (_, None) => return Err(AdmissionError::Unsigned),
+            (_, Some(sender)) if sender.is_light() => self.light.push(sender, transaction)?,
+            (Transaction::OpenLightAccounts(applications), _) => {
+                self.light.push_openings(applications.len(), transaction)?
+            }
+            (Transaction::UploadCheckpoint(_), Some(sender)) => {
+                let result = self.uploads.push(&self.view, sender, transaction);
+                self.forget_dropped_parts();
+                result?
+            }
             (kind, Some(sender))
                 if is_report(kind) && self.seals.has_room(sender, &transaction) =>
             {
@@ -160,20 +191,34 @@ impl Mempool {
             });
             selection.append(queue);
         }
-        selection.extend(self.checkpoints.select_transactions(&self.view));
-        selection.extend(seal_transactions);
+        let (view, budget) = (&*self.view, &mut LaneBudget::new());
+        selection.extend(self.uploads.continue_upload(view, budget));
+        let checkpoints = self.checkpoints.select_transactions(view, budget);
+        self.uploads.start_upload(view);
+        selection.extend(std::iter::from_fn(|| self.uploads.continue_upload(view, budget)));
+        selection.extend(checkpoints.into_iter().chain(seal_transactions));
+        let byte_count: usize = selection.iter().map(|transaction| transaction.byte_count).sum();
+        let free_bytes = MAX_BLOCK_BYTES.saturating_sub(byte_count + BLOCK_OVERHEAD_BYTES);
+        selection.extend(self.light.select_transactions(free_bytes));
+        self.forget_dropped_parts();
         selection
+    }
+
+    fn forget_dropped_parts(&mut self) {
+        self.uploads.dropped_ids.drain(..).for_each(|id| _ = self.outcomes.remove(&id));
     }
 
     /// Records the outcomes of `executed`, which must be durable.
     pub fn finish_block(&mut self, executed: &ExecutedBlock) {
         self.view = executed.view.clone();
-        self.membership = self.membership.with_roster(&self.view.governance.roster);
+        self.membership = self.membership.with_view(&self.view);
         let account_count = self.membership.registry.account_count();
         self.account_transactions.resize(account_count, Vec::new());
         self.seals.add_accounts(account_count);
         self.checkpoints.add_accounts(&self.membership);
         self.proofs.finish_block(&self.membership);
+        self.uploads.finish_block(&self.view, &executed.statuses);
+        self.forget_dropped_parts();
         self.outcomes
             .extend(executed.statuses.iter().map(|status| (status.id, status.outcome.clone())));
         let oldest_height = self.view.height.saturating_sub(REFERENCE_LIFETIME_BLOCKS);
@@ -188,6 +233,7 @@ fn is_report(transaction: &Transaction) -> bool {
     matches!(
         transaction,
         Transaction::SubmitLocks { .. }
+            | Transaction::SubmitLightLocks(_)
             | Transaction::ReportSeals(_)
             | Transaction::ReportHandover { .. }
             | Transaction::DemandSeals(_)

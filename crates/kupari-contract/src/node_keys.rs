@@ -51,7 +51,7 @@ impl Contract {
     fn freeze_key(&mut self, id: AccountId) {
         self.start_seal_window(id);
         let (height, state) = (self.state.height, &mut self.state);
-        let account = &mut state.accounts[id.index()];
+        let account = &mut state.accounts[id];
         // Closing needs one more generation.
         if account.is_active() && account.generation < MAX_GENERATION - 1 {
             account.start_seal(height);
@@ -78,7 +78,7 @@ impl Contract {
         let Governance { evidence_expiries, first_evidence_generations, .. } =
             &mut self.state.governance;
         evidence_expiries.retain_mut(|expiry| {
-            if accounts[expiry.account.index()].seal.is_none() {
+            if accounts[expiry.account].seal.is_none() {
                 expiry.height.get_or_insert(compute_closing_height(&self.membership, height));
             }
             let is_due = expiry.height.is_some_and(|expiry_height| expiry_height <= height);

@@ -26,6 +26,16 @@ impl Contract {
         if !signed.verify(&self.membership, governance) {
             return Err(ExecutionError::NeedsOwnerKey);
         }
+        // Closing is all that the owner of a light account can do, so a replay is harmless.
+        if account.is_light() {
+            return match request.action {
+                _ if request.expiry_height < self.state.height => {
+                    Err(ExecutionError::ExpiredRequest(request.expiry_height))
+                }
+                OwnerAction::Leave => Ok(self.close_account(account)),
+                _ => Err(ExecutionError::NeedsMember),
+            };
+        }
         if request.serial != owner.request_count {
             let (found, expected) = (request.serial, owner.request_count);
             return Err(ExecutionError::WrongSerial { found, expected });
@@ -86,13 +96,9 @@ impl Contract {
     ) -> Result<bool, ExecutionError> {
         match self.state.governance.get_owner(sender).key {
             Some(_) => Err(ExecutionError::NeedsOwnerKey),
+            None if sender.is_light() => Err(ExecutionError::NeedsOwnerKey),
             None => Ok(self.close_account(sender)),
         }
-    }
-
-    fn close_account(&mut self, account: AccountId) -> bool {
-        let closing_height = compute_closing_height(&self.membership, self.state.height);
-        self.state.accounts[account.index()].start_closing(self.state.height, closing_height)
     }
 
     pub(crate) fn set_owner_key(
@@ -137,7 +143,7 @@ impl Contract {
             let tally = votes.entry(motion).or_insert(empty);
             tally.voters.insert(voter);
             let needs_quorum = match motion {
-                Motion::Evict(member) => self.state.accounts[member.index()].is_active(),
+                Motion::Evict(member) => self.state.accounts[member].is_active(),
                 _ => true,
             };
             if !needs_quorum || committee.has_quorum(&tally.voters) {
@@ -195,15 +201,18 @@ impl Contract {
             true => Some(governance.epoch_height),
             false => governance.stall_height,
         };
-        let heads = membership.registry.accounts().filter_map(|it| state.accepted.get_head(it));
-        let mut certified_heads = heads.filter(|head| !head.is_from_ledger());
+        let iter_heads =
+            || state.accepted.iter_payers().filter_map(|it| state.accepted.get_head(it));
         let is_stalled = stall_height.is_some_and(is_old)
-            && certified_heads.all(|head| is_old(head.header().block_height));
+            && iter_heads()
+                .filter(|head| !head.is_from_ledger())
+                .all(|head| is_old(head.header().block_height));
         let mut members = membership.committee.members();
-        if !is_stalled && members.any(|member| state.accounts[member.index()].is_active()) {
+        if !is_stalled && members.any(|member| state.accounts[member].is_active()) {
             return Err(ExecutionError::NotDissolvable);
         }
-        membership.registry.accounts().for_each(|account| _ = self.close_account(account));
+        let accounts = Vec::from_iter(state.accounts.iter().map(|(account, _)| account));
+        accounts.into_iter().for_each(|account| _ = self.close_account(account));
         self.state.governance.is_dissolved = true;
         Ok(())
     }

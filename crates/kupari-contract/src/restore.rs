@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{AccountStatus, LedgerView, WalletTransfer};
 use kupari_types::{
-    AccountId, CertificateVerifier, Cut, CutEntry, CutError, Membership, get_generation,
+    AccountId, AccountMap, CertificateVerifier, Cut, CutEntry, CutError, Membership, get_generation,
 };
 
 use crate::Contract;
@@ -26,7 +26,7 @@ pub struct HeadPool {
     membership: Arc<Membership>,
     verifier: CertificateVerifier,
     /// By payer, and then by index.
-    entries: Vec<BTreeMap<u64, CutEntry>>,
+    entries: AccountMap<BTreeMap<u64, CutEntry>>,
 }
 
 impl HeadPool {
@@ -34,7 +34,7 @@ impl HeadPool {
     pub fn new(membership: Arc<Membership>) -> Self {
         Self {
             verifier: CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY),
-            entries: vec![BTreeMap::new(); membership.registry.account_count()],
+            entries: vec![BTreeMap::new(); membership.registry.account_count()].into(),
             membership,
         }
     }
@@ -44,13 +44,15 @@ impl HeadPool {
         if view.governance.roster.extends(self.membership.roster()) {
             self.membership = self.membership.with_roster(&view.governance.roster);
             self.verifier.update_membership(&self.membership);
-            self.entries.resize(self.membership.registry.account_count(), BTreeMap::new());
+            self.entries
+                .members_mut()
+                .resize(self.membership.registry.account_count(), BTreeMap::new());
         }
     }
 
     /// Verifies and adds `entry`, unless the pool has its index. Returns whether it did.
     pub fn insert_entry(&mut self, entry: &CutEntry) -> Result<bool, CutError> {
-        let (payer, index) = (entry.payer().index(), entry.head.header().index);
+        let (payer, index) = (entry.payer(), entry.head.header().index);
         if self.entries.get(payer).is_some_and(|entries| entries.contains_key(&index)) {
             return Ok(false);
         }
@@ -63,31 +65,32 @@ impl HeadPool {
     pub fn select_solvent_cut(&self, view: &LedgerView) -> Cut {
         let membership = self.membership.with_roster(&view.governance.roster);
         // The accepted cut of `view` has every retired head that is not forged.
-        let is_acceptable = |entry: &&CutEntry| {
-            let payee_count = membership.registry.payee_count();
-            entry.totals.iter().all(|(payee, _)| payee.index() < payee_count)
-                && (view.governance.accepts_head(&entry.head)
+        let is_acceptable =
+            |entry: &&CutEntry| {
+                let payee_count = membership.registry.payee_count();
+                entry.totals.iter().all(|(payee, _)| {
+                    payee.index() < payee_count || view.light.get(payee).is_some()
+                }) && (view.governance.accepts_head(&entry.head)
                     || entry.head.header().index <= view.get_account(entry.payer()).accepted_index)
-        };
-        let chains =
-            self.entries.iter().map(|it| Vec::from_iter(it.values().filter(is_acceptable)));
-        let mut chains = Vec::from_iter(chains.take(view.accounts.len()));
+            };
+        let known = self.entries.iter().filter(|&(payer, _)| view.find_account(payer).is_some());
+        let mut chains = AccountMap::from_iter(
+            known.map(|(payer, it)| (payer, Vec::from_iter(it.values().filter(is_acceptable)))),
+        );
         loop {
             let mut cut = Cut::new(&membership);
-            for entry in chains.iter().filter_map(|chain| chain.last()) {
+            for entry in chains.iter().filter_map(|(_, chain)| chain.last()) {
                 cut.merge_entry(entry);
             }
-            let insolvent_payers =
-                Vec::from_iter(membership.registry.accounts().filter(|&payer| {
-                    let limit =
-                        view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
-                    cut.get_outflow(payer) > limit
-                }));
+            let insolvent_payers = Vec::from_iter(cut.iter_payers().filter(|&payer| {
+                let limit = view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
+                cut.get_outflow(payer) > limit
+            }));
             if insolvent_payers.is_empty() {
                 return cut;
             }
             for payer in insolvent_payers {
-                chains[payer.index()].pop();
+                chains[payer].pop();
             }
         }
     }
@@ -109,7 +112,7 @@ impl Contract {
             (heads.membership.with_roster(&view.governance.roster), heads.select_solvent_cut(view));
         let mut contract = Self::from_view(membership.clone(), signer, view, earlier_transfers);
         let has_retired_epoch = view.governance.roster.get_first_live_epoch() > 0;
-        for (payer, account) in membership.registry.accounts().zip(&view.accounts) {
+        for (payer, account) in view.iter_accounts() {
             if get_generation(cut.get_index(payer)) < get_generation(account.accepted_index)
                 || has_retired_epoch && cut.get_index(payer) < account.accepted_index
                 || account.status == AccountStatus::Closed
@@ -117,7 +120,7 @@ impl Contract {
             {
                 return Err(IncompleteCut(payer));
             }
-            contract.state.accounts[payer.index()].handle_new_head(&cut, payer);
+            contract.state.accounts[payer].handle_new_head(&cut, payer);
         }
         contract.state.accepted = cut;
         contract.find_uncovered_member().map(IncompleteCut).map_or(Ok(contract), Err)
@@ -128,20 +131,22 @@ impl Contract {
     pub fn start_restore(&mut self, epoch: u64) {
         let (height, state) = (self.state.height, &mut self.state);
         let closing_height = compute_closing_height(&self.membership, height);
-        state.accounts.iter_mut().for_each(|account| account.restart_seal(height, closing_height));
+        let ids = Vec::from_iter(state.accounts.iter().map(|(id, _)| id));
+        ids.iter().for_each(|&id| state.accounts[id].restart_seal(height, closing_height));
         state.lineage.mark_restore(height + 1, epoch);
         state.checkpoint_height = height + 1;
         state.legacy_restore = Default::default();
         // The reports were made against a cut that the rebuilt one may not cover.
         let governance = &mut state.governance;
         (governance.reporters, governance.demands, governance.demanded_seals) = Default::default();
+        ids.into_iter().for_each(|id| self.update_light_view(id, height + 1));
     }
 
     /// Returns a member with matured flows that the accepted cut lacks.
     pub(crate) fn find_uncovered_member(&self) -> Option<AccountId> {
-        self.membership.registry.accounts().find(|&member| {
+        self.state.accounts.iter().map(|(member, _)| member).find(|&member| {
             let accepted = Flows::from_cut(&self.membership, &self.state.accepted, member);
-            !accepted.covers(&self.state.accounts[member.index()].matured)
+            !accepted.covers(&self.state.accounts[member].matured)
         })
     }
 }

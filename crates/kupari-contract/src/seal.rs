@@ -13,13 +13,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{FraudProof, Reservation, SealView};
+use kupari_types::ledger::{FraudProof, LightLocks, Reservation, SealView};
 use kupari_types::{AccountId, Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberSet};
 
 use crate::{Contract, ExecutionError};
 
 /// The least number of blocks between the starts of two seals that a payer requests.
-const REQUEST_INTERVAL_BLOCKS: u64 = 8;
+pub(crate) const REQUEST_INTERVAL_BLOCKS: u64 = 8;
 
 /// A seal that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,11 +58,11 @@ impl Contract {
         generation: Generation,
     ) -> Result<bool, ExecutionError> {
         let is_being_sealed =
-            generation.checked_add(1) == Some(self.state.accounts[payer.index()].generation);
+            generation.checked_add(1) == Some(self.state.accounts[payer].generation);
         if is_being_sealed && self.start_seal_window(payer) {
             return Ok(true);
         }
-        let (height, account) = (self.state.height, &mut self.state.accounts[payer.index()]);
+        let (height, account) = (self.state.height, &mut self.state.accounts[payer]);
         if generation < account.generation || !account.is_active() || account.seal.is_some() {
             return Ok(false);
         }
@@ -72,6 +72,9 @@ impl Contract {
         }
         if height < account.next_request_height {
             return Err(ExecutionError::EarlySealRequest(account.next_request_height));
+        }
+        if payer.is_light() {
+            return Ok(self.state.light.queue_seal(payer, false));
         }
         account.next_request_height = height + REQUEST_INTERVAL_BLOCKS;
         account.start_seal(height);
@@ -87,12 +90,12 @@ impl Contract {
         head: Option<&CutEntry>,
         batches: &[Arc<Batch>],
     ) -> Result<bool, ExecutionError> {
-        if self.state.accounts[payer.index()].seal.is_none() {
+        if self.state.accounts[payer].seal.is_none() {
             return Ok(false);
         }
         let has_advanced = self.merge_checkpoint(head.map_or(&[], std::slice::from_ref))?;
         let batches = self.select_valid_batches(payer, batches);
-        let account = &mut self.state.accounts[payer.index()];
+        let account = &mut self.state.accounts[payer];
         let (Some(seal), Some(last)) = (&mut account.seal, batches.last()) else {
             return Ok(has_advanced);
         };
@@ -117,6 +120,17 @@ impl Contract {
         Ok(true)
     }
 
+    /// Like [`Contract::add_locks`] for each of `submissions`. One with an invalid head has no effect.
+    pub(crate) fn add_light_locks(
+        &mut self,
+        sender: AccountId,
+        submissions: &[LightLocks],
+    ) -> bool {
+        submissions.iter().fold(false, |has_changed, LightLocks { payer, head, batches }| {
+            self.add_locks(sender, *payer, head.as_ref(), batches) == Ok(true) || has_changed
+        })
+    }
+
     /// Returns the part of the chain `batches` that honest members could have endorsed above the
     /// accepted head, up to its first skip.
     fn select_valid_batches<'a>(
@@ -124,16 +138,21 @@ impl Contract {
         payer: AccountId,
         batches: &'a [Arc<Batch>],
     ) -> &'a [Arc<Batch>] {
-        let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer.index()]);
+        let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer]);
         let batches = select_descendants(batches, accepted, payer);
         let outflow_limit = account.compute_outflow_limit(accepted.get_inflow(payer));
         let mut tip = accepted.get_tip(payer);
+        let (config, light) = (&self.membership.config, &self.state.light.views);
         let valid = batches.iter().take_while(|batch| {
             !batch.header().is_skip()
                 && batch.has_valid_payees()
                 && batch.header().outflow <= outflow_limit
                 && batch.signed().verify(&self.membership)
+                && light.has_payees(batch.payments())
                 && tip.check_extension(batch).map(|next| tip = next).is_ok()
+                && light
+                    .get(payer)
+                    .is_none_or(|it| it.record.allows_header(config, batch.header(), tip.totals()))
         });
         &batches[..valid.count()]
     }
@@ -146,9 +165,10 @@ impl Contract {
     ) -> bool {
         let mut has_changed = false;
         for &(payer, generation) in reports {
-            let account = &mut self.state.accounts[payer.index()];
-            if let Some(seal) = account.seal.as_mut().filter(|_| account.generation == generation) {
-                has_changed |= seal.reporters.insert(sender);
+            let account = &self.state.accounts[payer];
+            if account.generation == generation && account.seal.is_some() {
+                let seal = self.state.accounts[payer].seal.as_mut();
+                has_changed |= seal.is_some_and(|seal| seal.reporters.insert(sender));
             }
         }
         has_changed
@@ -158,15 +178,16 @@ impl Contract {
     pub(crate) fn finish_seals(&mut self) {
         let (membership, height) = (self.membership.clone(), self.state.height);
         let window = membership.config.genesis().parameters.closing_window_blocks;
-        for payer in membership.registry.accounts() {
-            let Some(seal) = &self.state.accounts[payer.index()].seal else { continue };
+        let light = self.state.light.views.clone();
+        for payer in membership.registry.accounts().chain(light.iter_sealing()) {
+            let Some(seal) = &self.state.accounts[payer].seal else { continue };
             // A block that a restore has missed may have ended this seal, and any single member may
             // have saved its payments.
             let required_count = match self.state.lineage.has_restore_at(seal.start_height + 1) {
                 true => membership.committee.member_count(),
                 false => membership.committee.quorum_size(),
             };
-            let has_deadline = !self.state.governance.demanded_seals.contains(payer);
+            let has_deadline = !self.state.governance.demanded_seals.contains(&payer);
             if membership.committee.count_members(&seal.reporters) >= required_count
                 || has_deadline && seal.start_height.saturating_add(window) <= height
             {
@@ -177,10 +198,10 @@ impl Contract {
 
     fn finish_seal(&mut self, payer: AccountId) {
         let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
-        let account = &mut state.accounts[payer.index()];
+        let account = &mut state.accounts[payer];
         account.seal = None;
         account.finish_closing(state.height);
-        state.governance.demanded_seals.remove(payer);
+        state.governance.demanded_seals.remove(&payer);
         if account.reservation.is_some() {
             let first_epoch = state.governance.roster.get_first_live_epoch();
             state.governance.claim_epochs.entry(payer).or_insert(first_epoch);
@@ -194,7 +215,7 @@ impl Contract {
 
     /// Returns the outcome of the seal of `payer` if it ends in this block. A fork has none.
     fn create_seal_entry(&self, payer: AccountId) -> Option<CutEntry> {
-        let account = &self.state.accounts[payer.index()];
+        let account = &self.state.accounts[payer];
         let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
         let candidates = seal.candidates.iter().map(Arc::as_ref);
         let tip = self.state.accepted.get_tip(payer).append_checked(candidates);

@@ -29,7 +29,7 @@ pub struct MaturedCut {
 pub(crate) struct PendingCut {
     /// The block that accepted the cut, or 0 for the empty cut.
     pub(crate) checkpoint_height: u64,
-    maturity_height: u64,
+    pub(crate) maturity_height: u64,
     pub(crate) flows: Vec<Flows>,
 }
 

@@ -4,14 +4,16 @@ use kupari_types::crypto::Signature;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::check_addresses;
 use kupari_types::ledger::{
-    FraudProofError, MAX_DEMAND_COUNT, MAX_MOTION_COUNT, OwnerAction, SignedTransaction,
-    Transaction,
+    FraudProofError, LIGHT_WINDOW, MAX_DEMAND_COUNT, MAX_MOTION_COUNT,
+    MAX_OPENINGS_PER_TRANSACTION, OwnerAction, SignedTransaction, Transaction,
 };
 use kupari_types::{
     AccountId, CutEntry, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, Membership,
 };
 
-use crate::Limits;
+use crate::checkpoint_parts::WorkCounter;
+use crate::limits::MAX_PART_WORK;
+use crate::{Limits, MAX_BULK_BYTES, MAX_LIGHT_LOCK_COUNT, MAX_PART_COUNT};
 
 /// Why a transaction was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +49,10 @@ pub enum AdmissionError {
     StaleReference { found: u64, min: u64, max: u64 },
     #[error("invalid fraud proof: {0}")]
     InvalidProof(#[from] FraudProofError),
+    #[error("a light account can only deposit, request a seal, or submit a fraud proof")]
+    NeedsMember,
+    #[error("a part of a checkpoint has an invalid index or count, or too many certificates")]
+    MalformedPart,
     #[error("the sender's quota is used up until a later block")]
     QuotaExceeded,
 }
@@ -68,7 +74,10 @@ impl AuthenticatedTransaction {
     /// Checks the size, the shape and the signature of `signed`.
     pub fn new(membership: &Membership, signed: SignedTransaction) -> Result<Self, AdmissionError> {
         let byte_count = get_encoded_size(&signed);
-        let max_bytes = Limits::from_membership(membership).max_transaction_bytes;
+        let max_bytes = match signed.transaction {
+            Transaction::OpenLightAccounts(_) | Transaction::UploadCheckpoint(_) => MAX_BULK_BYTES,
+            _ => Limits::from_membership(membership).max_transaction_bytes,
+        };
         if byte_count > max_bytes {
             return Err(AdmissionError::TooLarge { max_bytes });
         }
@@ -92,12 +101,14 @@ impl AuthenticatedTransaction {
                 Some((sender, signature)),
             ) => {
                 check_issuer(sender, &signature)?;
-                if membership.registry.find_record(member).is_none() {
+                if membership.registry.iter_signing_keys(member).next().is_none() {
                     return Err(AdmissionError::UnknownMember(member));
                 }
             }
             (
-                Transaction::ConfirmApplication(_) | Transaction::Redeem(_),
+                Transaction::ConfirmApplication(_)
+                | Transaction::Redeem(_)
+                | Transaction::OpenLightAccounts(_),
                 Some((sender, signature)),
             ) => check_issuer(sender, &signature)?,
             (_, Some((sender, signature))) => {
@@ -109,6 +120,17 @@ impl AuthenticatedTransaction {
                 }
             }
         }
+        let is_open_to_light = matches!(
+            signed.transaction,
+            Transaction::Deposit { .. }
+                | Transaction::AliasedTransfer { .. }
+                | Transaction::RequestSeal { .. }
+                | Transaction::SubmitFraudProof(_)
+                | Transaction::Owner(_)
+        );
+        if signed.sender().is_some_and(AccountId::is_light) && !is_open_to_light {
+            return Err(AdmissionError::NeedsMember);
+        }
         check_shape(membership, &signed.transaction)?;
         Ok(Self { id, byte_count, signed })
     }
@@ -117,14 +139,39 @@ impl AuthenticatedTransaction {
 /// Checks that every payer in `transaction` is a member, and that its lists are bounded.
 fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(), AdmissionError> {
     let (are_payers_ordered, are_locks_valid) = match transaction {
-        Transaction::SubmitCheckpoint { entries, locks } => (
-            membership.registry.are_ordered_accounts(entries.iter().map(CutEntry::payer)),
-            locks.is_empty(),
-        ),
-        Transaction::ReportSeals(reports) => (
-            membership.registry.are_ordered_accounts(reports.iter().map(|&(payer, _)| payer)),
-            true,
-        ),
+        Transaction::SubmitCheckpoint { entries, locks } => {
+            let payers = entries.iter().map(CutEntry::payer);
+            let is_short = entries.len() <= membership.registry.account_count();
+            (is_short && membership.registry.are_ordered_payers(payers), locks.is_empty())
+        }
+        Transaction::UploadCheckpoint(part) => {
+            let mut counter = WorkCounter::default();
+            part.entries.iter().for_each(|entry| counter.add_entry(entry));
+            if part.index >= part.count
+                || part.count > MAX_PART_COUNT
+                || counter.work > MAX_PART_WORK
+            {
+                return Err(AdmissionError::MalformedPart);
+            }
+            (membership.registry.are_ordered_payers(part.entries.iter().map(CutEntry::payer)), true)
+        }
+        Transaction::SubmitLightLocks(submissions) => {
+            check_length(submissions, MAX_LIGHT_LOCK_COUNT)?;
+            let payers = submissions.iter().map(|locks| locks.payer);
+            let are_windows = submissions.iter().all(|locks| {
+                locks.payer.is_light()
+                    && locks.batches.len() <= LIGHT_WINDOW
+                    && locks.head.iter().all(|head| head.payer() == locks.payer)
+            });
+            (membership.registry.are_ordered_payers(payers), are_windows)
+        }
+        Transaction::OpenLightAccounts(applications) => {
+            check_length(applications, MAX_OPENINGS_PER_TRANSACTION)?;
+            (true, true)
+        }
+        Transaction::ReportSeals(reports) => {
+            (membership.registry.are_ordered_payers(reports.iter().map(|&(payer, _)| payer)), true)
+        }
         Transaction::SubmitLocks { payer, head, batches } => {
             let payment_count: usize =
                 batches.iter().map(|batch| batch.payments().iter().len()).sum();
@@ -140,7 +187,7 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
         Transaction::DemandSeals(headers) => {
             check_length(headers, MAX_DEMAND_COUNT)?;
             let payers = headers.iter().map(|signed| signed.header.payer);
-            (membership.registry.are_ordered_accounts(payers), true)
+            (membership.registry.are_ordered_payers(payers), true)
         }
         Transaction::ReportHandover { requests, .. } => {
             // A register has two requests.
@@ -167,7 +214,7 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
                 check_length(&keys.wrapped_secrets, kupari_types::MAX_WRAPPED_SECRET_COUNT)?;
             }
             let account = signed.request.account;
-            let is_known = membership.registry.contains(account);
+            let is_known = membership.registry.is_payer(account);
             is_known.then_some(()).ok_or(AdmissionError::UnknownMember(account))?;
             (true, true)
         }

@@ -13,6 +13,8 @@ const RECENT_TRANSFER_COUNT: usize = 1_024;
 /// That bounds the memory and disk space that its ids take.
 const INITIAL_DEPOSIT_QUOTA: u64 = 10_000;
 const BLOCKS_PER_DEPOSIT: u64 = 10;
+/// A light account has this fraction of that quota.
+const LIGHT_QUOTA_DIVISOR: u64 = 100;
 
 /// Replaces a transfer whose id a restore has lost, so that the length of the log never decreases.
 /// No executed transfer has an amount of 0.
@@ -72,7 +74,9 @@ impl TransferLog {
         transfer: &WalletTransfer,
     ) -> Result<bool, ExecutionError> {
         let &WalletTransfer { height, member, kind, id, amount } = transfer;
-        let quota = INITIAL_DEPOSIT_QUOTA + height / BLOCKS_PER_DEPOSIT;
+        let divisor = if member.is_light() { LIGHT_QUOTA_DIVISOR } else { 1 };
+        let block_count = BLOCKS_PER_DEPOSIT * divisor;
+        let quota = INITIAL_DEPOSIT_QUOTA / divisor + height / block_count;
         let is_over_quota = kind == TransferKind::Deposit
             && self.deposit_counts.get(&member).is_some_and(|&count| count >= quota);
         match self.amounts.get(&(member, kind, id)) {
@@ -83,7 +87,7 @@ impl TransferLog {
                 Err(ExecutionError::MemberConflict { earlier_member: self.credited_members[&id] })
             }
             None if is_over_quota => {
-                Err(ExecutionError::DepositQuotaExceeded { quota, block_count: BLOCKS_PER_DEPOSIT })
+                Err(ExecutionError::DepositQuotaExceeded { quota, block_count })
             }
             None => Ok(true),
         }

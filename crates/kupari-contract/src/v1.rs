@@ -86,7 +86,7 @@ impl ContractState {
             checkpoint_height: self.checkpoint_height,
             is_halted: self.is_halted,
             forfeited: self.forfeited,
-            accounts: accounts.collect(),
+            accounts: Vec::from_iter(accounts).into(),
             accepted: self.accepted,
             settlements: SettlementQueue {
                 pending: self.pending,
@@ -96,6 +96,7 @@ impl ContractState {
             },
             legacy_restore: Default::default(),
             governance: Default::default(),
+            light: Default::default(),
         };
         Contract::from_state(membership, signer, state, transfers)
     }

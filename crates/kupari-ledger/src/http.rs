@@ -4,6 +4,7 @@ mod access;
 mod capacity;
 mod download;
 mod health;
+mod light;
 mod problem;
 mod restore;
 mod server;
@@ -21,7 +22,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -44,9 +45,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::access::AccessControl;
-use self::access::{Reader, identify_sender, require_reader};
+use self::access::{LightReader, Reader, identify_sender, refuse_light_reader, require_reader};
 use self::capacity::Capacity;
-use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
+use self::download::{
+    MAX_UNREAD_LIGHT_RESPONSES, MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block,
+};
 pub(crate) use self::problem::ApiError;
 pub(crate) use self::restore::create_restore_router;
 pub(crate) use self::server::{accept_connections, accept_socket};
@@ -91,8 +94,10 @@ impl Server {
 type ServerState = State<Arc<Server>>;
 
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
-    let response_pools: Arc<[Pool]> =
-        (0..MAX_MEMBER_COUNT).map(|_| Pool::new(MAX_UNREAD_RESPONSES)).collect();
+    let response_pools: Arc<[Pool]> = (0..MAX_MEMBER_COUNT)
+        .map(|_| Pool::new(MAX_UNREAD_RESPONSES))
+        .chain([Pool::new(MAX_UNREAD_LIGHT_RESPONSES)])
+        .collect();
     let version_layer = map_response_with_state(shared.clone(), add_version_header);
     let server = Server {
         access: access.clone(),
@@ -113,16 +118,22 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
+    // A light account may call these, but reads only its own state.
+    let light_routes = Router::new()
+        .route("/v1/light-accounts", post(light::find_accounts))
+        .route("/v1/light-accounts/{id}", get(light::get_view))
+        .route("/v1/deposits", get(list_deposits))
+        .route("/v1/transfer-ids", get(list_transfer_ids))
+        .route("/v1/transactions/{id}", get(get_transaction));
     Router::new()
+        .route("/v1/settled-head", get(get_settled_head))
         .route("/v1/accounts", get(get_accounts))
         .route("/v1/view", get(get_view))
         .route("/v1/updates", post(updates::get_update))
         .route("/v1/blocks/{height}", get(get_block))
-        .route("/v1/deposits", get(list_deposits))
-        .route("/v1/transfer-ids", get(list_transfer_ids))
         .route("/v1/settlements", get(list_settlements))
-        .route("/v1/settled-head", get(get_settled_head))
-        .route("/v1/transactions/{id}", get(get_transaction))
+        .route_layer(from_fn(refuse_light_reader))
+        .merge(light_routes)
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
         .route_layer(from_fn_with_state(access, require_reader))
         .merge(public_routes)
@@ -213,7 +224,7 @@ async fn get_view(
         .wait_for(|latest| query.after.is_none_or(|height| latest.view.height > height));
     let headers = [(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")];
     Ok(match timeout_at(query.get_deadline(), next).await {
-        Ok(Ok(latest)) => (headers, latest.encoded_view.clone()).into_response(),
+        Ok(Ok(latest)) => (headers, latest.encode_view()).into_response(),
         _ => StatusCode::NO_CONTENT.into_response(),
     })
 }
@@ -242,9 +253,11 @@ async fn get_block(
 
 async fn list_deposits(
     State(server): ServerState,
+    Extension(reader): Extension<LightReader>,
     query: Result<Query<DepositQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let (Query(query), publication) = (query?, server.shared.get_publication());
+    reader.check_account(query.member)?;
     if !publication.view.contains_block(query.get_block_id()) {
         return Err(ApiError::LostBlock(query.block_height));
     }
@@ -256,11 +269,15 @@ async fn list_deposits(
 
 async fn list_transfer_ids(
     State(server): ServerState,
+    Extension(reader): Extension<LightReader>,
     query: Result<Query<TransferIdQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let list = (server.shared.get_publication().deposits.list_transfer_ids(query?.0)).ok_or_else(
-        || create_member_error(server.shared.membership.get().registry.account_count()),
-    )?;
+    let Query(query) = query?;
+    reader.check_account(query.member)?;
+    let list =
+        (server.shared.get_publication().deposits.list_transfer_ids(query)).ok_or_else(|| {
+            create_member_error(server.shared.membership.get().registry.account_count())
+        })?;
     Ok(create_signed_response(&server.shared, list))
 }
 
@@ -319,7 +336,7 @@ async fn submit_transaction(
     Extension(sender): Extension<Reader>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let max_bytes = Limits::from_membership(server.shared.membership.get()).max_transaction_bytes;
+    let max_bytes = Limits::from_membership(server.shared.membership.get()).get_max_body_bytes();
     let upload = Upload::new(&server.upload_memory, sender);
     let bytes = upload.read_body(body, max_bytes).await?;
     let admission = server

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::body::Bytes;
-use kupari_contract::{Contract, DepositIndex, ExecutedBlock, Mempool};
+use kupari_contract::{Contract, DepositIndex, ExecutedBlock, IncomingIndex, Mempool};
 use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_mirror::{Catalog, Commit, Disk, FileName, Head};
 use kupari_types::crypto::SecretKeys;
@@ -38,9 +38,11 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The latest durable state, signed and encoded once for all readers.
 pub(crate) struct Publication {
     pub(crate) view: Arc<LedgerView>,
-    pub(crate) encoded_view: Bytes,
+    /// Filled on first use, because it has every light account.
+    encoded_view: OnceLock<Bytes>,
     pub(crate) accounts_json: Bytes,
     pub(crate) deposits: DepositIndex,
+    pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
     accepted: Cut,
     catalog: Arc<Catalog>,
@@ -64,9 +66,13 @@ impl Publication {
             .map_or(view.height + u64::from(may_differ), |previous| previous.unchanged_height);
         let mut deposits = previous.map(|previous| previous.deposits.clone()).unwrap_or_default();
         deposits.extend(membership, &view, contract.transfers());
+        let mut incoming = previous.map(|previous| previous.incoming.clone()).unwrap_or_default();
+        incoming.update(contract.accepted_cut());
+        membership.registry.light().insert_all(&view.light);
         Ok(Arc::new(Self {
             deposits,
-            encoded_view: encode(&signed_view).into(),
+            incoming,
+            encoded_view: OnceLock::new(),
             accounts_json: serde_json::to_vec(&AccountList::from_view(membership, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
@@ -76,18 +82,25 @@ impl Publication {
         }))
     }
 
-    /// Answers `query`, which has at most one head index per member.
+    pub(crate) fn encode_view(&self) -> Bytes {
+        self.encoded_view.get_or_init(|| encode(&self.signed_view).into()).clone()
+    }
+
+    /// Answers `query`.
     pub(crate) fn create_update(&self, shared: &Shared, query: &UpdateQuery) -> UpdateAnswer {
         let is_unchanged = query.has_view
             && query.after.height >= self.unchanged_height
             && self.view.contains_block(query.after);
         let view = match is_unchanged {
             true => SignedView::create_unchanged(&self.signed_view),
+            false if query.has_view && self.view.light.count() > 0 => {
+                SignedView::create_changed(&self.signed_view, query.after)
+            }
             false => SignedView::Whole(self.signed_view.clone()),
         };
-        let heads = (!query.head_indexes.is_empty()).then(|| {
+        let heads = query.head_indexes.as_ref().map(|head_indexes| {
             let block = self.view.get_block_id();
-            let heads = AcceptedHeads::select(block, &self.accepted, &query.head_indexes);
+            let heads = AcceptedHeads::select(block, &self.accepted, head_indexes);
             LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
         });
         UpdateAnswer { view, heads }

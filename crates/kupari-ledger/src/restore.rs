@@ -149,8 +149,7 @@ impl Restore {
         views.chain(self.rollback.read_lost_view()?).for_each(|view| collector.add_view(view));
         if let Some(stored) = &self.stored {
             let cut = stored.accepted_cut();
-            let entries =
-                self.membership.registry.accounts().filter_map(|payer| cut.get_entry(payer));
+            let entries = cut.iter_payers().filter_map(|payer| cut.get_entry(payer));
             let legacy = stored.find_unfinished_restore().map(|it| it.backup_entries.clone());
             for entry in entries.chain(legacy.unwrap_or_default()) {
                 collector.heads.insert_entry(&entry).context("a stored head is invalid")?;

@@ -16,12 +16,12 @@ use kupari_types::ledger::{
     BlockId, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledHead,
     SettledHeadQuery, SettledPair, Settlement, SettlementBlock, SettlementList,
 };
-use kupari_types::{AccountId, Cut, Digest, Header, Membership, Totals};
+use kupari_types::{AccountId, AccountMap, Cut, Digest, Header, Membership, Totals};
 
 use crate::storage::{decode_checked, decode_checked_prefix, encode_checked};
 
-/// Each payer's next sequence number and totals in an accepted cut.
-type CutTotals = Vec<(u64, Totals)>;
+/// Each payer's next sequence number and totals in an accepted cut, without the pairs of two light accounts.
+type CutTotals = AccountMap<(u64, Totals)>;
 /// Those totals, the block that wrote them, and the heads. Data version 7 did not store the heads.
 type CutFile = (CutTotals, BlockId, Vec<Header>);
 
@@ -39,9 +39,15 @@ pub(crate) fn encode_settlement_files(
             Some((FileName::Cut { version, .. }, _)) => version + 1,
             _ => 0,
         };
-        let get_chain =
-            |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
-        let chains: CutTotals = membership.registry.accounts().map(get_chain).collect();
+        let find_chain = |payer: AccountId| {
+            let totals = match payer.is_light() {
+                true => Some(accepted.get_totals(payer).omit_light_payees())
+                    .filter(|it| it.compute_outflow() > 0)?,
+                false => accepted.get_totals(payer).clone(),
+            };
+            Some((payer, (accepted.get_next_sequence(payer), totals)))
+        };
+        let chains: CutTotals = accepted.iter_payers().filter_map(find_chain).collect();
         let heads = membership.registry.accounts().filter_map(|payer| accepted.get_head(payer));
         let headers = Vec::from_iter(heads.map(|head| head.header()));
         files.push((FileName::Cut { height, version }, encode_checked(&(chains, block, headers))));
@@ -110,7 +116,7 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
             if omitted_numbers.contains(&block.number) {
                 continue;
             }
-            let mut pairs = Vec::new();
+            let mut pairs = AccountMap::default();
             if query.with_pairs {
                 let Some(chains) = self.read_cut_totals(block.checkpoint_height)? else {
                     continue;
@@ -154,7 +160,7 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
     ) -> Result<Option<(SettlementBlock, u64)>> {
         while let Some(MaturedCut { block, .. }) = self.find_matured_cut(last_number)? {
             if let Some(chains) = self.read_cut_totals(block.checkpoint_height)? {
-                return Ok(Some((block, chains.get(payer.index()).map_or(1, |chain| chain.0))));
+                return Ok(Some((block, chains.get(payer).map_or(1, |chain| chain.0))));
             }
             last_number = block.number - 1;
         }
@@ -299,10 +305,10 @@ mod tests {
                 (number, number, number + 4)
             );
             assert_eq!(account.compute_balance(), balances[block.height as usize - 1]);
-            assert_eq!([pairs[1].sent, pairs[4].sent], [10 * number, number]);
+            assert_eq!([1, 4].map(|payee| pairs[AccountId(payee)].sent), [10 * number, number]);
             let expected =
                 SettledPair { next_sequence: 1 + 2 * number, received: 10 * number, sent: 0 };
-            assert_eq!(read_settlement(payee, number).pairs[0], expected);
+            assert_eq!(read_settlement(payee, number).pairs[AccountId(0)], expected);
         }
         // Data version 7 has left settlement 2 out for the payer, whose statements must not change.
         files.insert(FileName::Omissions(payer.0), encode_checked(&BTreeSet::from([2_u64])));

@@ -155,7 +155,7 @@ impl Generator {
             block_digest,
             checkpoint_height: 1,
         };
-        Settlement { block, account, pairs: self.pairs.clone() }
+        Settlement { block, account, pairs: self.pairs.clone().into() }
     }
 }
 
@@ -211,9 +211,20 @@ async fn main() -> Result<()> {
     backend.reports.send_replace(Some(reports));
     let listing = Listing {
         history_end,
-        settled_next_sequences: settlement.pairs.iter().map(|pair| pair.next_sequence).collect(),
-        received_totals: generator.pairs.iter().map(|pair| pair.received).collect(),
-        sent_totals: generator.pairs.iter().map(|pair| pair.sent).collect(),
+        settled_next_sequences: settlement
+            .pairs
+            .members()
+            .iter()
+            .map(|pair| pair.next_sequence)
+            .collect::<Vec<_>>()
+            .into(),
+        received_totals: generator
+            .pairs
+            .iter()
+            .map(|pair| pair.received)
+            .collect::<Vec<_>>()
+            .into(),
+        sent_totals: generator.pairs.iter().map(|pair| pair.sent).collect::<Vec<_>>().into(),
         ..Listing::default()
     };
     tokio::spawn(async move {

@@ -5,6 +5,7 @@
 
 mod account;
 mod account_events;
+mod accounts;
 mod approvals;
 mod atomic;
 mod audit;
@@ -278,6 +279,7 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
             "/v1/balance/alert",
             put(account::set_balance_alert).delete(account::remove_balance_alert),
         )
+        .route("/v1/accounts", get(accounts::list_accounts))
         .route("/v1/members", get(account::list_members))
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))

@@ -11,6 +11,7 @@ use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
+use kupari_types::HeadIndexes;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
@@ -39,11 +40,13 @@ pub struct LedgerLink {
     /// [`LedgerLink::set_observed_view`], and each descends from the one before.
     pub inputs: mpsc::Receiver<Input>,
     input_sender: mpsc::Sender<Input>,
-    head_requests: watch::Sender<Vec<u64>>,
+    head_requests: watch::Sender<HeadIndexes>,
     observed_views: watch::Sender<Option<ObservedView>>,
     client: LedgerClient,
     setup: Arc<Setup>,
     submissions: JoinSet<()>,
+    /// The parts of an upload before its last one. The core submits them in a row.
+    earlier_parts: Vec<Transaction>,
     /// By the kind of transaction and whether it is large, so that none displaces another.
     upload_permits: HashMap<(Discriminant<Transaction>, bool), Arc<Semaphore>>,
     settlement_fetch: Option<AbortOnDropHandle<()>>,
@@ -79,6 +82,7 @@ impl LedgerLink {
             client,
             setup,
             submissions: JoinSet::new(),
+            earlier_parts: Vec::new(),
             upload_permits: HashMap::new(),
             settlement_fetch: None,
             time_query: None,
@@ -95,7 +99,7 @@ impl LedgerLink {
     }
 
     /// Fetches the latest block with the accepted heads above `head_indexes`.
-    pub fn fetch_heads(&self, head_indexes: Vec<u64>) {
+    pub fn fetch_heads(&self, head_indexes: HeadIndexes) {
         self.head_requests.send_replace(head_indexes);
     }
 
@@ -159,7 +163,15 @@ impl LedgerLink {
     /// Makes at most one attempt. The core repeats a transaction until a view shows its effect.
     pub fn submit_transaction(&mut self, transaction: Transaction) {
         while self.submissions.try_join_next().is_some() {}
-        let is_large = get_encoded_size(&transaction) > LARGE_SUBMISSION_BYTES;
+        let mut earlier_parts = Vec::new();
+        if let Transaction::UploadCheckpoint(part) = &transaction {
+            if part.index + 1 < part.count {
+                return self.earlier_parts.push(transaction);
+            }
+            earlier_parts = std::mem::take(&mut self.earlier_parts);
+        }
+        let is_large =
+            !earlier_parts.is_empty() || get_encoded_size(&transaction) > LARGE_SUBMISSION_BYTES;
         let max_count = if is_large { MAX_LARGE_SUBMISSION_COUNT } else { MAX_SUBMISSION_COUNT };
         let permits = (self.upload_permits.entry((discriminant(&transaction), is_large)))
             .or_insert_with(|| Semaphore::new(max_count).into());
@@ -168,9 +180,15 @@ impl LedgerLink {
         };
         let is_settlement = matches!(
             transaction,
-            Transaction::SubmitCheckpoint { .. } | Transaction::SubmitFraudProof(_)
+            Transaction::SubmitCheckpoint { .. }
+                | Transaction::UploadCheckpoint(_)
+                | Transaction::SubmitFraudProof(_)
         );
-        let is_reported = is_settlement || matches!(transaction, Transaction::SubmitLocks { .. });
+        let is_reported = is_settlement
+            || matches!(
+                transaction,
+                Transaction::SubmitLocks { .. } | Transaction::SubmitLightLocks(_)
+            );
         if is_settlement {
             self.submission_count.send_modify(|count| *count += 1);
         }
@@ -182,6 +200,15 @@ impl LedgerLink {
             let report = async |event| drop(inputs.send(Input::LedgerLink(event)).await);
             let submit = async {
                 let sender = Sender::Member(setup.member, &*setup.keys);
+                for part in &earlier_parts {
+                    // A restore of the ledger takes each part, and answers with an error.
+                    match client.submit_transaction(sender, part).await {
+                        Err(LedgerError::Refused(problem))
+                            if [Problem::RESTORING, Problem::CUT_REQUIRED]
+                                .contains(&&*problem.code) => {}
+                        result => _ = result?,
+                    }
+                }
                 let status = client.submit_transaction(sender, &transaction).await?;
                 debug!(id = %status.id, "submitted a transaction");
                 drop(permit);

@@ -11,6 +11,7 @@ pub(crate) mod membership;
 pub(crate) mod message;
 pub(crate) mod named_blocks;
 pub(crate) mod pacemaker;
+pub(crate) mod pages;
 pub(crate) mod preverifier;
 pub(crate) mod recent;
 pub(crate) mod record;
@@ -21,13 +22,14 @@ pub(crate) mod state;
 pub(crate) mod verified;
 pub(crate) mod view_age;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_types::{AccountId, Batch, CertificateVerifier, MemberSet};
+use kupari_types::{AccountId, Batch, CertificateVerifier};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
 use self::named_blocks::NamedBlocks;
+use self::pages::Pages;
 use self::preverifier::Preverifier;
 use self::recent::RecentBatches;
 use self::view_age::ViewAge;
@@ -44,10 +46,11 @@ pub(crate) struct Chain {
     pub conflicts: Conflicts,
     pub named_blocks: NamedBlocks,
     pub fetch_queue: FetchQueue,
+    pub pages: Pages,
     pub verifier: CertificateVerifier,
     pub preverifier: Preverifier,
     /// The payers whose heads the ledger cannot accept, according to the node's watcher.
-    pub unsettleable_payers: MemberSet,
+    pub unsettleable_payers: BTreeSet<AccountId>,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
     pub refused_indexes: BTreeMap<AccountId, u64>,
     /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
@@ -64,13 +67,15 @@ impl Step {
 impl Chain {
     pub fn new(step: &Step) -> Self {
         let member_count = step.membership.registry.account_count();
+        step.membership.registry.light().insert_all(&step.state().ledger().light);
         Self {
             view_age: ViewAge::default(),
             recent: RecentBatches::new(member_count, step.tuning.recent_bytes),
             conflicts: Conflicts::new(member_count),
             named_blocks: NamedBlocks::default(),
             fetch_queue: FetchQueue::default(),
-            unsettleable_payers: MemberSet::default(),
+            pages: Pages::default(),
+            unsettleable_payers: BTreeSet::new(),
             verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
             preverifier: Preverifier::default(),
             refused_indexes: BTreeMap::new(),

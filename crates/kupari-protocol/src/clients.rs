@@ -322,7 +322,7 @@ impl Clients {
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::Reconcile { payee })
-                if payee.index() >= step.membership.registry.payee_count() =>
+                if !step.membership.registry.is_payee(payee) =>
             {
                 step.respond(origin, Err(RequestError::NotFound));
                 return Ok(());

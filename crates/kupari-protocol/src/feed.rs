@@ -6,6 +6,7 @@ pub(crate) mod checkpoints;
 pub(crate) mod handler;
 pub(crate) mod imports;
 pub(crate) mod incoming;
+pub(crate) mod light_payers;
 pub(crate) mod message;
 pub(crate) mod page_check;
 pub(crate) mod receipt_backup;

@@ -19,7 +19,7 @@ use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::TimeAnswer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, SettlementList};
-use kupari_types::{AccountId, CutEntry, Digest, Header, MemberSet, Time};
+use kupari_types::{AccountId, CutEntry, Digest, Header, Time};
 
 use crate::aggregation::Aggregation;
 use crate::api::{PaymentRequest, Request};
@@ -197,7 +197,7 @@ impl Leader {
         self.step.peers.bans_start_ms = self.step.now_ms() + crate::step::peers::ADMISSION_GRACE_MS;
     }
 
-    pub fn set_unsettleable_payers(&mut self, payers: &MemberSet) {
+    pub fn set_unsettleable_payers(&mut self, payers: &std::collections::BTreeSet<AccountId>) {
         self.chain.unsettleable_payers.clone_from(payers);
     }
 

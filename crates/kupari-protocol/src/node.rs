@@ -69,8 +69,10 @@ pub struct NodeStatus {
     pub leader: Option<ReplicaId>,
     /// The members that this leader ignores at present, because they sent invalid data.
     pub banned_members: MemberSet,
-    /// The accounts that are closing or closed in the latest ledger block that this node knows.
+    /// The members that are closing or closed in the latest ledger block that this node knows.
     pub closed_accounts: MemberSet,
+    /// The light accounts in that block.
+    pub light_accounts: kupari_types::ledger::LightAccounts,
     /// Whether a process outside the member's log has paid with its current node key.
     pub is_key_used_elsewhere: bool,
     /// The state of replication.
@@ -442,6 +444,7 @@ impl<H: HistoryStore> Node<H> {
             leader: self.replica.get_leader(),
             is_key_used_elsewhere: self.committed.is_key_used_elsewhere(),
             closed_accounts: self.get_latest_ledger_view().iter_closed_accounts().collect(),
+            light_accounts: self.get_latest_ledger_view().light.clone(),
             banned_members: self.leader.iter().flat_map(Leader::iter_banned_members).collect(),
             replication: self.get_replication_status(),
             applied_index: self.applied_index,

@@ -81,7 +81,7 @@ pub enum Effect {
     /// Sends a transaction to the ledger. The node repeats it until a block shows its effect.
     SubmitTransaction(Transaction),
     /// Asks for an [`Input::LedgerUpdate`] with the accepted heads above these indexes, by payer.
-    FetchLedgerHeads(Vec<u64>),
+    FetchLedgerHeads(kupari_types::HeadIndexes),
     /// Asks for an [`Input::LedgerHeight`] that the ledger has signed together with `nonce`.
     QueryLedgerHeight { nonce: u64 },
     /// Asks for an [`Input::LedgerTime`] with `nonce`, from a request that starts after this effect.

@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::LedgerView;
-use kupari_types::{AccountId, Cut, Membership};
+use kupari_types::{AccountId, AccountMap, Cut, Membership};
 
 pub(crate) use self::chains::{are_ordered_chains, is_linked_chain, iter_chains};
 pub(crate) use self::endorsement::{ChainValidation, EndorsementPermit, Refusal, Validation};
@@ -66,10 +66,14 @@ pub(crate) enum Abstention {
 
 impl Abstention {
     /// Returns whether the member must neither endorse nor report on `payer`.
-    pub fn covers(self, cut: &Cut, payer: AccountId) -> bool {
+    /// A light account that a later block has opened had no header before.
+    pub fn covers(self, cut: &Cut, view: &LedgerView, payer: AccountId) -> bool {
         match self {
             Self::AwaitingHeight => true,
-            Self::Through(height) => cut.get_block_height(payer) <= height,
+            Self::Through(height) => {
+                cut.get_block_height(payer) <= height
+                    && view.light.get(payer).is_none_or(|entry| entry.opening_height <= height)
+            }
         }
     }
 }
@@ -80,7 +84,7 @@ pub(crate) struct Voter<'a> {
     pub membership: &'a Membership,
     pub cut: &'a Cut,
     /// By payer.
-    pub locks: &'a [LockedChain],
+    pub locks: &'a AccountMap<LockedChain>,
     /// The latest block that the member has observed. `cut` covers its accepted cut.
     pub view: &'a LedgerView,
     pub view_age_ms: u64,
@@ -118,7 +122,7 @@ impl Voter<'_> {
     }
 
     fn abstains_on(&self, payer: AccountId) -> bool {
-        self.abstention.is_some_and(|abstention| abstention.covers(self.cut, payer))
+        self.abstention.is_some_and(|abstention| abstention.covers(self.cut, self.view, payer))
     }
 
     fn get_outflow_limit(&self, payer: AccountId) -> u128 {

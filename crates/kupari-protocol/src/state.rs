@@ -56,7 +56,7 @@ impl MemberState {
 
     /// Returns the number of accounts in the state.
     pub(crate) fn account_count(&self) -> usize {
-        self.chain.locks.len()
+        self.chain.cut.account_count()
     }
 
     /// Adds the accounts of those `admitted` members that the state lacks. `admitted` is a roster's whole list.
@@ -90,6 +90,7 @@ impl MemberState {
         for entry in &stored.entries {
             state.apply_payload(&entry.payload, &mut HistorySink::Discard)?;
         }
+        membership.registry.light().insert_all(&state.ledger().light);
         Ok(state)
     }
 

@@ -4,6 +4,7 @@
 //! no leader, sibling or quorum. The watcher keeps nothing durable and never learns whether a
 //! submission arrived: it repeats until a [`LedgerView`] shows the effect.
 
+mod differences;
 mod ledger_heads;
 mod lock_schedule;
 mod stall;
@@ -11,20 +12,22 @@ mod stall;
 mod tests;
 mod transactions;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::Limits;
 use kupari_types::ledger::{FraudProof, LedgerView, ReplicaId, Transaction};
-use kupari_types::{AccountId, CutEntry, MemberSet, Membership, Parameters, Time};
+use kupari_types::{AccountId, CutEntry, HeadIndexes, Membership, Parameters, Time};
 
+use self::differences::{Differences, Outflows};
 pub use self::ledger_heads::{LedgerHeads, MissingHeads};
 use self::lock_schedule::LockSubmission;
 pub use self::stall::{LedgerLinkEvent, SettlementStall};
 pub(crate) use self::transactions::create_whole_checkpoints;
 pub use self::transactions::{
     SettlementState, create_checkpoint, create_lock_submission, iter_fraud_proofs,
+    join_light_submissions,
 };
 
 /// A checkpoint is stale if it lacks what this node had saved this many views before it. Under
@@ -44,6 +47,8 @@ const MAX_PROOFS_PER_BLOCK: usize = 16;
 /// A checkpoint is included within this many blocks of becoming due. That exceeds the stagger plus
 /// the inclusion bound at 300 members.
 pub(crate) const STALL_BLOCK_COUNT: u64 = 20;
+/// A block has room for the heads of about this many light accounts.
+const LIGHT_HEADS_PER_BLOCK: usize = 8_192;
 /// Locks up to this size do not wait for the node's turn. They fit its share of the seal lane.
 const MAX_UNSTAGGERED_LOCK_BYTES: usize = 6 << 10;
 
@@ -69,9 +74,6 @@ pub struct SettlementStatus {
     /// The number of members that are slashed, or against which this node holds evidence.
     pub conflict_count: u16,
 }
-
-/// Each payer's outflow at one moment. Unlike an index it ignores skips, which need no settling.
-type Outflows = Arc<[u128]>;
 
 /// A reason to submit a checkpoint.
 struct Task {
@@ -115,18 +117,21 @@ pub struct Watcher {
     /// Indexed by [`Reason`].
     tasks: [Option<Task>; 5],
     /// By payer, the indexes that finish the task of [`Reason::Handover`].
-    handover_indexes: Vec<u64>,
+    handover_indexes: Vec<(AccountId, u64)>,
     is_requested: bool,
     deadline_ms: u64,
     status: SettlementStatus,
     heads: LedgerHeads,
     /// Whether an update has arrived since the state was compared with `heads`.
     is_comparison_due: bool,
-    head_request: Option<Vec<u64>>,
+    differences: Differences,
+    /// The blocks that a checkpoint of every account takes.
+    checkpoint_block_count: u64,
+    head_request: Option<HeadIndexes>,
     /// The unresolved proofs that `heads` gave, by payer. They outlast the head.
     found_proofs: BTreeMap<AccountId, FraudProof>,
     /// As of the latest comparison that lacked no head. No task waits for these payers.
-    unsettleable_payers: MemberSet,
+    unsettleable_payers: BTreeSet<AccountId>,
     /// For each seal that lacks a head or locks, the block since which it does.
     missing_lock_heights: BTreeMap<AccountId, u64>,
     /// The block since which a proof is unresolved.
@@ -153,9 +158,11 @@ impl Watcher {
             status: SettlementStatus::default(),
             heads: LedgerHeads::default(),
             is_comparison_due: false,
+            differences: Differences::default(),
+            checkpoint_block_count: 1,
             head_request: None,
             found_proofs: BTreeMap::new(),
-            unsettleable_payers: MemberSet::default(),
+            unsettleable_payers: BTreeSet::new(),
             missing_lock_heights: BTreeMap::new(),
             missing_proof_height: None,
         }
@@ -167,7 +174,7 @@ impl Watcher {
     }
 
     /// Returns the payers whose heads the ledger cannot accept.
-    pub fn unsettleable_payers(&self) -> &MemberSet {
+    pub fn unsettleable_payers(&self) -> &BTreeSet<AccountId> {
         &self.unsettleable_payers
     }
 
@@ -179,11 +186,11 @@ impl Watcher {
 
     /// Iterates over the fetched heads of the unsettleable payers, which the member must store.
     pub fn iter_accepted_heads(&self) -> impl Iterator<Item = &CutEntry> {
-        self.unsettleable_payers.iter().filter_map(|payer| self.heads.entries.get(&payer))
+        self.unsettleable_payers.iter().filter_map(|payer| self.heads.entries.get(payer))
     }
 
     /// Returns the indexes above which the watcher needs the accepted heads, by payer.
-    pub fn take_head_request(&mut self) -> Option<Vec<u64>> {
+    pub fn take_head_request(&mut self) -> Option<HeadIndexes> {
         self.head_request.take()
     }
 
@@ -202,7 +209,7 @@ impl Watcher {
         let overdue_seals = (self.missing_lock_heights.iter())
             .filter(|&(_, &height)| get_age(height) >= max_block_count.min(window / 2))
             .filter_map(|(&payer, _)| {
-                Some((view.accounts.get(payer.index())?.seal.as_ref()?.start_height, payer))
+                Some((view.get_account(payer).seal.as_ref()?.start_height, payer))
             });
         let is_overdue = |&height: &u64| get_age(height) >= max_block_count;
         if let Some((start_height, payer)) = overdue_seals.min() {
@@ -270,8 +277,14 @@ impl Watcher {
     fn compare_heads(&mut self, state: &impl SettlementState, view: &LedgerView) {
         self.found_proofs.extend(self.heads.iter_conflicts(state));
         self.found_proofs.retain(|_, proof| !proof.is_resolved(view));
-        match self.heads.find_unsettleable_payers(&self.membership, state, view) {
-            Ok(payers) => self.unsettleable_payers = payers,
+        self.differences.update(state.cut(), view);
+        match self.heads.select_unsettleable_payers(state.cut(), view, &self.differences) {
+            Ok(payers) => {
+                if payers.is_empty() {
+                    self.heads.remove_reached_heads(state.cut(), view);
+                }
+                self.unsettleable_payers = payers
+            }
             Err(missing) => self.head_request = Some(missing.list_head_indexes(state.cut(), view)),
         }
     }
@@ -285,7 +298,8 @@ impl Watcher {
         let proofs =
             Vec::from_iter(iter_fraud_proofs(state, view).chain(found).take(MAX_PROOFS_PER_BLOCK));
         self.status.unresolved_proof_count = proofs.len() as u16;
-        self.status.conflict_count = self.count_offenders(state, view) as u16;
+        self.status.conflict_count =
+            self.count_offenders(state, view).try_into().unwrap_or(u16::MAX);
         self.missing_proof_height =
             (!proofs.is_empty()).then(|| self.missing_proof_height.unwrap_or(view.height));
         proofs
@@ -298,8 +312,9 @@ impl Watcher {
     ) -> Vec<Transaction> {
         let delay_blocks = self.compute_tier().min(self.get_parameters().closing_window_blocks / 2);
         let earlier_heights = std::mem::take(&mut self.missing_lock_heights);
-        let (mut submissions, mut reports) = (Vec::new(), Vec::new());
-        for (payer, account) in self.membership.registry.accounts().zip(&view.accounts) {
+        let (mut submissions, mut light_submissions, mut reports) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for (payer, account) in view.iter_sealing_accounts() {
             let Some(seal) = &account.seal else { continue };
             reports.push((payer, account.generation));
             let Some(transaction) = create_lock_submission(state, view, &self.heads, payer) else {
@@ -307,6 +322,13 @@ impl Watcher {
             };
             let missing_height = earlier_heights.get(&payer).copied().unwrap_or(view.height);
             self.missing_lock_heights.insert(payer, missing_height.max(seal.start_height));
+            if payer.is_light() {
+                let is_unfunded = transactions::is_unfunded(state, view, &self.heads, payer);
+                let is_due = view.height >= seal.start_height + delay_blocks;
+                light_submissions
+                    .extend(is_due.then_some(((is_unfunded, seal.start_height), transaction)));
+                continue;
+            }
             let byte_count = Limits::compute_signed_size(&transaction);
             if payer == self.member
                 || view.height >= seal.start_height + delay_blocks
@@ -324,19 +346,28 @@ impl Watcher {
         // A member's nodes choose alike, and the ledger counts equal transactions once.
         let seed = view.height << u16::BITS | u64::from(self.member.0);
         let limits = Limits::from_membership(&self.membership);
-        lock_schedule::select_submissions(submissions, &limits, report_bytes, seed)
+        let mut selection =
+            lock_schedule::select_submissions(submissions, &limits, report_bytes, seed);
+        light_submissions.sort_by_key(|&(rank, _)| rank);
+        let mut light_submissions = light_submissions.into_iter().map(|(_, it)| it).collect();
+        selection.extend(join_light_submissions(&self.membership, &mut light_submissions));
+        selection
     }
 
     fn update_tasks(&mut self, state: &impl SettlementState, view: &LedgerView) {
         self.height = view.height;
-        let outflows = self.collect_outflows(state);
-        self.status.uncovered_payer_count = iter_uncovered_payers(&outflows, view).count() as u16;
+        self.checkpoint_block_count = 1 + (view.light.count() / LIGHT_HEADS_PER_BLOCK) as u64;
+        let outflows = self.differences.outflows.clone();
+        let uncovered_count = self.differences.iter_uncovered_payers(&outflows, view).count();
+        self.status.uncovered_payer_count = uncovered_count.try_into().unwrap_or(u16::MAX);
         self.remove_finished_tasks(view);
         self.watch_interval(state, &outflows, view);
         self.watch_checkpoints(&outflows, view);
         self.watch_seals(state, &outflows, view);
         self.watch_handover(state, &outflows, view);
-        if self.recent_outflows.len() == STALENESS_GRACE_VIEWS {
+        if self.recent_outflows.len()
+            >= STALENESS_GRACE_VIEWS * self.checkpoint_block_count as usize
+        {
             self.recent_outflows.pop_front();
         }
         self.recent_outflows.push_back(outflows);
@@ -344,8 +375,12 @@ impl Watcher {
 
     fn remove_finished_tasks(&mut self, view: &LedgerView) {
         for reason in [Reason::Interval, Reason::Request, Reason::Challenge] {
-            self.tasks[reason as usize]
-                .take_if(|task| is_covered(&task.outflows, view, &self.unsettleable_payers));
+            if self.tasks[reason as usize]
+                .as_ref()
+                .is_some_and(|it| self.is_covered(&it.outflows, view))
+            {
+                self.tasks[reason as usize] = None;
+            }
         }
     }
 
@@ -376,7 +411,7 @@ impl Watcher {
                     || to_ms(view.height - view.checkpoint_height) > view.time_ms - start_ms
             }
         };
-        if has_started && !is_covered(outflows, view, &self.unsettleable_payers) {
+        if has_started && !self.is_covered(outflows, view) {
             self.tasks[Reason::Interval as usize] = Some(self.create_task(outflows, view.height));
         }
     }
@@ -397,7 +432,7 @@ impl Watcher {
         };
         if view.height < deadline_height
             && self.tasks[Reason::Challenge as usize].is_none()
-            && !is_covered(&expected, view, &self.unsettleable_payers)
+            && !self.is_covered(&expected, view)
         {
             // A Byzantine member that posts a stale checkpoint in every block gets two answers per window.
             let start_height = view.height.max(self.next_challenge_height);
@@ -418,7 +453,7 @@ impl Watcher {
         outflows: &Outflows,
         view: &LedgerView,
     ) {
-        let deadline_height = (self.membership.registry.accounts())
+        let deadline_height = (view.iter_sealing_accounts().map(|(payer, _)| payer))
             .filter(|&payer| transactions::needs_checkpoint(state, view, &self.heads, payer))
             .filter_map(|payer| view.get_account(payer).seal.as_ref())
             .map(|seal| {
@@ -443,24 +478,25 @@ impl Watcher {
     ) {
         let governance = &view.governance;
         let has_stopped = governance.roster.is_joint() && view.height > governance.epoch_height;
-        let is_reached = |indexes: &[u64]| {
-            (0..).map(AccountId).zip(indexes).all(|(payer, &index)| {
+        let is_reached = |indexes: &[(AccountId, u64)]| {
+            indexes.iter().all(|&(payer, index)| {
                 index <= view.get_account(payer).accepted_index
-                    || self.unsettleable_payers.contains(payer)
+                    || self.unsettleable_payers.contains(&payer)
             })
         };
         if has_stopped && !is_reached(&self.handover_indexes) {
             return;
         }
-        let payers = self.membership.registry.accounts().filter(|_| has_stopped);
-        let indexes = Vec::from_iter(payers.map(|payer| state.cut().get_index(payer)));
+        let payers = self.differences.iter_payers().take_while(|_| has_stopped);
+        let indexes = Vec::from_iter(payers.map(|payer| (payer, state.cut().get_index(payer))));
         self.tasks[Reason::Handover as usize] =
             (!is_reached(&indexes)).then(|| self.create_task(outflows, view.height));
         self.handover_indexes = indexes;
     }
 
     fn create_task(&self, outflows: &Outflows, start_height: u64) -> Task {
-        let due_height = start_height.saturating_add(self.compute_tier());
+        let due_height =
+            start_height.saturating_add(self.compute_tier() * self.checkpoint_block_count);
         Task {
             outflows: outflows.clone(),
             start_height,
@@ -492,18 +528,22 @@ impl Watcher {
         &mut self,
         state: &impl SettlementState,
         view: &LedgerView,
-    ) -> Option<Transaction> {
+    ) -> Vec<Transaction> {
         self.deadline_ms = u64::MAX;
         self.compare_heads(state, view);
         let checkpoint =
             create_checkpoint(&self.membership, state, view, &self.unsettleable_payers);
-        if std::mem::take(&mut self.is_requested) && checkpoint.is_some() {
-            let task = self.create_task(&self.collect_outflows(state), view.height);
+        if std::mem::take(&mut self.is_requested) && !checkpoint.is_empty() {
+            let task = self.create_task(&self.differences.outflows, view.height);
             self.tasks[Reason::Request as usize] = Some(task);
         }
-        let retry_height = view.height + RETRY_BLOCKS + self.compute_tier();
+        let retry_height =
+            view.height + (RETRY_BLOCKS + self.compute_tier()) * self.checkpoint_block_count;
         self.tasks.iter_mut().flatten().for_each(|task| task.due_height = retry_height);
-        checkpoint.inspect(|_| self.status.last_submission_height = Some(view.height))
+        if !checkpoint.is_empty() {
+            self.status.last_submission_height = Some(view.height);
+        }
+        checkpoint
     }
 
     /// Returns the number of blocks for which this node lets others go first.
@@ -519,30 +559,20 @@ impl Watcher {
         rank.checked_ilog(TIER_GROWTH).map_or(0, |exponent| u64::from(exponent) + 1)
     }
 
-    fn collect_outflows(&self, state: &impl SettlementState) -> Outflows {
-        self.membership.registry.accounts().map(|payer| state.cut().get_outflow(payer)).collect()
+    fn is_covered(&self, outflows: &Outflows, view: &LedgerView) -> bool {
+        (self.differences.iter_uncovered_payers(outflows, view))
+            .all(|payer| self.unsettleable_payers.contains(&payer))
     }
 
     fn count_offenders(&self, state: &impl SettlementState, view: &LedgerView) -> usize {
         let proofs = state.iter_evidence().chain(self.found_proofs.values());
-        let accused: Vec<_> = proofs.map(|proof| proof.get_offenders()).collect();
-        let is_offender = |&member: &AccountId| {
-            view.get_account(member).is_slashed
-                || accused.iter().any(|members| members.contains(member))
-        };
-        self.membership.registry.accounts().filter(is_offender).count()
+        let mut accused = BTreeSet::from_iter(proofs.flat_map(|proof| proof.get_offenders()));
+        accused.retain(|&account| !view.get_account(account).is_slashed);
+        let slashed_count = view.accounts.iter().filter(|account| account.is_slashed).count();
+        accused.len() + slashed_count + view.light.slashed_count()
     }
 
     fn get_parameters(&self) -> Parameters {
         self.membership.config.genesis().parameters
     }
-}
-
-fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<Item = AccountId> {
-    let payers = (0..).map(AccountId).take(outflows.len());
-    payers.filter(|&payer| outflows[payer.index()] > view.get_account(payer).accepted_outflow)
-}
-
-fn is_covered(outflows: &[u128], view: &LedgerView, unsettleable_payers: &MemberSet) -> bool {
-    iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
 }

@@ -22,6 +22,7 @@ use kupari_types::{
 
 pub(crate) use self::chains::Chains;
 use crate::Config;
+use crate::light::is_hostile;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::BOND;
 
@@ -86,8 +87,9 @@ impl Checker {
         }
     }
 
+    /// A light account is scripted, sends no details and keeps no promise of a member.
     pub fn is_honest(&self, member: AccountId) -> bool {
-        !self.byzantine.contains(member)
+        !self.byzantine.contains(member) && !member.is_light()
     }
 
     /// Returns whether `member` is honest and has kept every acknowledged write.
@@ -216,7 +218,7 @@ impl Checker {
         if !had_quorum && has_quorum(&proposal.honest_endorsers) {
             tracing::info!(root = ?proposal.root, "a quorum has endorsed");
             for (header, _) in &proposal.headers {
-                let is_honest = !self.byzantine.contains(header.payer);
+                let is_honest = !self.byzantine.contains(header.payer) && !header.payer.is_light();
                 self.chains.certify_header(header, is_honest)?;
                 self.chains.check_solvency(header.payer, ledger)?;
             }
@@ -243,7 +245,7 @@ impl Checker {
     pub fn check_ledger(&mut self, view: &LedgerView, accepted: &Cut) -> Outcome {
         self.ledger_height = view.height;
         self.follow_roster(view);
-        for payer in self.membership.registry.accounts() {
+        for payer in accepted.iter_payers() {
             if let Some(entry) =
                 accepted.get_entry(payer).filter(|entry| entry.head.header().is_seal())
             {
@@ -254,21 +256,23 @@ impl Checker {
         require!(!view.is_halted, ConflictingCertificates, "the ledger has halted");
         let settled_flows = self.chains.compute_settled_flows(view);
         let (mut deposit_sum, mut held_sum) = (0, view.forfeited);
-        for (member, _) in self.membership.registry.iter_firms() {
+        let members = self.membership.registry.iter_firms().map(|(member, _)| (member, BOND));
+        let light = view.light.iter_from(AccountId::FIRST_LIGHT);
+        for (member, bond) in members.chain(light.map(|(id, it)| (id, it.record.bond_minor))) {
             let account = view.get_account(member);
             require!(
-                !(account.is_slashed && self.is_honest(member)),
+                !account.is_slashed || self.byzantine.contains(member) || is_hostile(member),
                 ConflictingSignatures,
                 "honest member {member} was slashed"
             );
             self.chains.check_solvency(member, view)?;
-            let (inflow, outflow) = settled_flows[member.index()];
+            let (inflow, outflow) = settled_flows[member];
             require!(
                 account.settled + account.released + outflow == account.deposited + inflow,
                 SettledBalance,
                 "member {member} received {inflow} and paid {outflow}, but has {account:?}"
             );
-            deposit_sum += account.deposited + u128::from(BOND);
+            deposit_sum += account.deposited + u128::from(bond);
             held_sum += u128::from(view.get_returned_bond(&self.membership, member));
             held_sum +=
                 account.settled + account.withdrawn + account.rewarded + u128::from(account.bond);

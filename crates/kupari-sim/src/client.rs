@@ -165,7 +165,8 @@ impl Simulation {
             if member.0 < 2 { *[1, 1, 3, 40].choose(&mut self.rng).unwrap() } else { 1 };
         let mut indexes = Vec::new();
         for _ in 0..self.rng.random_range(0..=max_count) {
-            let payee = Some(self.choose_member()).filter(|&payee| payee != member);
+            let light_payee = self.choose_light_account().filter(|_| self.rng.random_bool(0.3));
+            let payee = light_payee.or(Some(self.choose_member()).filter(|&payee| payee != member));
             let client = &mut self.groups[group].client;
             let elapsed_share = self.queue.now_ms() as f64 / self.config.fault_phase_ms as f64;
             if client.payments.len() as f64 > MAX_PAYMENT_COUNT as f64 * elapsed_share + 20.0 {

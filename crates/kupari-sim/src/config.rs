@@ -36,6 +36,8 @@ pub struct Config {
     pub(crate) mean_client_interval_ms: u64,
     /// Whether clients use tokens with limits, approvals, holds and atomic requests.
     pub(crate) has_controls: bool,
+    /// The light accounts that the issuer opens.
+    pub(crate) light_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -121,6 +123,7 @@ impl Config {
             mean_fault_interval_ms: 1_000,
             mean_client_interval_ms: 300,
             has_controls: false,
+            light_count: 0,
         }
     }
 
@@ -163,6 +166,15 @@ impl Config {
     /// Makes the clients use tokens with limits, approvals, holds and atomic requests.
     pub fn with_controls(self) -> Self {
         Self { has_controls: true, ..self }
+    }
+
+    /// Adds `light_count` light accounts, a third of which cheat. Members pay them too.
+    pub fn with_light_accounts(mut self, light_count: usize) -> Self {
+        // They close and request seals, so the closing window must be as long as for members that do.
+        let window_blocks = 2 * (self.fault_phase_ms + MAX_CLOCK_SKEW_MS) / 1_000;
+        self.parameters.closing_window_blocks =
+            self.parameters.closing_window_blocks.max(window_blocks);
+        Self { light_count, ..self }
     }
 
     fn choose_members(&mut self, rng: &mut SimulationRng) {

@@ -12,7 +12,9 @@ use std::sync::{Arc, LazyLock, Mutex};
 use kupari_types::crypto::{
     Endorsement, EndorsementKey, PublicKey, SecretKeys, Signature, Signer, Verifier,
 };
-use kupari_types::{AccountId, Digest, KeyChange, KeyVersion, MemberRecord, MemberSet};
+use kupari_types::{
+    AccountId, Digest, KeyChange, KeyVersion, LightDirectory, MemberRecord, MemberSet,
+};
 
 /// One use of a member's key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,16 +60,18 @@ pub(crate) struct SimulatedVerifier {
     member_count: usize,
     /// The accounts whose first key is frozen, each with the version of its present one.
     key_versions: BTreeMap<AccountId, Option<KeyVersion>>,
+    light: LightDirectory,
 }
 
 impl SimulatedVerifier {
     pub fn new(member_count: usize) -> Self {
-        Self { member_count, key_versions: BTreeMap::new() }
+        Self { member_count, key_versions: BTreeMap::new(), light: LightDirectory::default() }
     }
 
     fn find_tag(&self, signer: AccountId, message: &Digest) -> Option<u64> {
         let key_version = self.key_versions.get(&signer).copied().unwrap_or(Some(0))?;
-        (signer.index() < self.member_count).then(|| compute_tag(signer, key_version, message))
+        (signer.index() < self.member_count || self.light.get(signer).is_some())
+            .then(|| compute_tag(signer, key_version, message))
     }
 }
 
@@ -168,7 +172,11 @@ impl Signer for RecordingSigner {
 
 impl Verifier for SimulatedVerifier {
     fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
-        Box::new(Self::new(self.member_count + records.len()))
+        Self::new(self.member_count + records.len()).with_directory(&self.light)
+    }
+
+    fn with_directory(&self, directory: &LightDirectory) -> Box<dyn Verifier> {
+        Box::new(Self { light: directory.clone(), ..self.clone() })
     }
 
     fn with_keys(&self, changes: &[KeyChange]) -> Box<dyn Verifier> {

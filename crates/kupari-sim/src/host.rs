@@ -159,8 +159,8 @@ impl Simulation {
         // A founder with its first key starts from the genesis file alone.
         let membership =
             match host.member < self.membership.config.ledger_payee() && host.key_version == 0 {
-                true => Arc::new(self.membership.to_genesis()),
-                false => self.membership.clone(),
+                true => Arc::new(self.membership.to_genesis().with_empty_directory()),
+                false => Arc::new(self.membership.with_empty_directory()),
             };
         let signer = RecordingSigner::from_version(host.member, host.key_version);
         let keys = membership.registry.create_signer(host.member, host.key_version, signer.clone());
@@ -195,7 +195,7 @@ impl Simulation {
             is_syncing: false,
         });
         self.schedule_wake(id, 0);
-        self.send_ledger_update(host_id, &[]);
+        self.send_ledger_update(host_id, None);
         self.schedule_link_refresh();
         Ok(())
     }
@@ -365,7 +365,7 @@ impl Simulation {
             Effect::QueryLedgerTime { nonce } => self.send_ledger_time(id, nonce),
             Effect::FetchLedgerHeads(head_indexes) => {
                 self.report.increment("fetch of the ledger's heads");
-                self.send_ledger_update(id.host, &head_indexes);
+                self.send_ledger_update(id.host, Some(&head_indexes));
             }
             Effect::RunTask(task) => {
                 let (name, max_delay_ms) = match task.is_urgent() {

@@ -14,7 +14,7 @@ use kupari_types::ledger::{
     AcceptedHeads, HeightAnswer, LedgerStatement, LedgerUpdate, LedgerView, SignedTransaction,
     TimeAnswer, Transaction,
 };
-use kupari_types::{AccountId, Digest, Membership};
+use kupari_types::{AccountId, Digest, HeadIndexes, Membership};
 use rand::RngExt;
 
 use self::settlements::Settlements;
@@ -80,12 +80,13 @@ impl Simulation {
 
     /// Executes the next block, checks it, and sends it to the nodes.
     pub fn publish_block(&mut self) -> Outcome {
+        self.open_light_accounts()?;
         let executed = self.ledger.server.produce_block(self.read_ledger_clock());
         self.ledger.storage.commit_block(&executed.block, self.ledger.server.contract());
         self.membership = self.ledger.server.contract().membership().clone();
         self.ledger.signature = sign_view(&self.membership, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
-        self.ledger.settlements.record_block(&self.membership, &executed, accepted);
+        self.ledger.settlements.record_block(&executed, accepted);
         for status in executed.statuses {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);
@@ -108,12 +109,12 @@ impl Simulation {
         self.add_admitted_members()?;
         let host = self.rng.random_range(0..self.hosts.len());
         self.check_lone_settlement(host)?;
-        (0..self.hosts.len()).for_each(|host| self.send_ledger_update(host, &[]));
+        (0..self.hosts.len()).for_each(|host| self.send_ledger_update(host, None));
         Ok(())
     }
 
     /// Sends the latest block with the accepted heads above `head_indexes`.
-    pub fn send_ledger_update(&mut self, host: HostId, head_indexes: &[u64]) {
+    pub fn send_ledger_update(&mut self, host: HostId, head_indexes: Option<&HeadIndexes>) {
         if let Some(process) = &self.hosts[host].process
             && self.ledger.is_reachable(host)
             // A frozen key can read only a devnet's ledger.
@@ -122,8 +123,9 @@ impl Simulation {
             let view = self.corrupt_ledger_view(self.hosts[host].member, self.ledger.view());
             let (accepted, signature) =
                 (self.ledger.server.contract().accepted_cut(), self.ledger.signature);
-            let entries =
-                AcceptedHeads::select(view.get_block_id(), accepted, head_indexes).entries;
+            let entries = head_indexes.map_or_else(Vec::new, |it| {
+                AcceptedHeads::select(view.get_block_id(), accepted, it).entries
+            });
             let input = Input::LedgerUpdate(LedgerUpdate { view, signature, entries });
             let event = Event::Deliver(process.id, input.into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
@@ -211,6 +213,11 @@ impl Simulation {
                 && (key_changes.iter().all(|change| change.account != sender)
                     || self.has_valid_signature(&signed))
         });
+        if let Transaction::SubmitLightLocks(submissions) = &signed.transaction {
+            submissions
+                .iter()
+                .for_each(|locks| self.checker.chains.observe_batches(&locks.batches));
+        }
         // A pair may lose its compare-and-swap, and a `RequestSeal` may be too early.
         let must_succeed = !matches!(
             signed.transaction,

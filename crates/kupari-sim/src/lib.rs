@@ -16,6 +16,7 @@ mod failover;
 mod faults;
 mod host;
 mod ledger;
+mod light;
 mod links;
 mod load;
 mod network;

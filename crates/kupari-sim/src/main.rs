@@ -33,6 +33,9 @@ struct Variant {
     /// The clients use tokens with limits, approvals, holds and atomic requests.
     #[arg(long, global = true, conflicts_with = "congestion")]
     controls: bool,
+    /// Adds this many scripted light accounts, a third of which cheat.
+    #[arg(long, global = true, conflicts_with_all = ["congestion", "controls"])]
+    light_accounts: Option<usize>,
 }
 
 #[derive(Subcommand)]
@@ -83,7 +86,10 @@ fn run_seed(seed: u64, member_count: Option<usize>, variant: Variant) -> Result<
         false if variant.controls => {
             run_simulation(Config::from_seed(seed, member_count).with_controls())
         }
-        false => run_simulation(Config::from_seed(seed, member_count)),
+        false => run_simulation(match variant.light_accounts {
+            Some(count) => Config::from_seed(seed, member_count).with_light_accounts(count),
+            None => Config::from_seed(seed, member_count),
+        }),
     };
     match catch_unwind(run) {
         Ok(result) => result.map_err(|violation| violation.to_string()),

@@ -9,6 +9,7 @@ use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{AccountId, Digest};
 
 use crate::client::{AMOUNT_UNIT, TotalKey, TrackedPayment};
+use crate::light::is_hostile;
 use crate::report::{Check, Outcome, require, violation};
 use crate::simulation::Simulation;
 
@@ -32,6 +33,7 @@ impl Simulation {
             self.groups[payer.index()].client.add_payment(payee, 1);
         }
         let check_all = |simulation: &mut Self| {
+            simulation.check_light_progress()?;
             honest_members.iter().try_for_each(|&member| {
                 simulation.check_finished(member)?;
                 simulation.check_cut_is_settled(member)
@@ -166,9 +168,10 @@ impl Simulation {
             Progress,
             "member {member} reports {balance:?}, but has saved {saved} and {account:?}"
         );
-        self.membership
-            .registry
-            .accounts()
+        self.ledger
+            .view()
+            .iter_accounts()
+            .map(|(payer, _)| payer)
             .try_for_each(|payer| self.check_payer_is_settled(member, payer))
     }
 
@@ -177,7 +180,8 @@ impl Simulation {
         let (group, chains) = (&self.groups[member.index()], &self.checker.chains);
         let cut = self.get_state(member).cut();
         require!(
-            !self.checker.is_honest(payer)
+            self.checker.byzantine.contains(payer)
+                || is_hostile(payer)
                 || cut.get_outflow(payer) == chains.cut().get_outflow(payer),
             Progress,
             "member {member} lacks certified payments of {payer}"

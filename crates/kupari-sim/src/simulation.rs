@@ -16,6 +16,7 @@ use crate::crypto::{SimulatedVerifier, create_member_record, get_ledger_keys};
 use crate::faults::Repair;
 use crate::host::{Host, HostId, ProcessId};
 use crate::ledger::Ledger;
+use crate::light::LightPayers;
 use crate::links::LinkOutput;
 use crate::network::{Envelope, Network};
 use crate::queue::EventQueue;
@@ -42,6 +43,7 @@ pub(crate) enum Event {
     InjectFault,
     Repair(Repair),
     RunAdversary,
+    RunLightPayer,
 }
 
 /// An index into [`Simulation::groups`]. Each member's first group has the member's index.
@@ -65,6 +67,7 @@ pub(crate) struct Simulation {
     pub network: Network,
     pub ledger: Ledger,
     pub adversary: Adversary,
+    pub light_payers: LightPayers,
     pub checker: Checker,
     pub report: Report,
     /// Whether faults and new payments have ended.
@@ -118,6 +121,7 @@ impl Simulation {
             network: Network::new(&config),
             ledger: Ledger::new(&membership, config.seed),
             adversary: Adversary::default(),
+            light_payers: LightPayers::default(),
             checker: Checker::new(&config, &membership),
             report: Report::default(),
             is_healed: false,
@@ -135,6 +139,9 @@ impl Simulation {
         simulation.create_shaped_links();
         simulation.queue.schedule(0, Event::ProduceBlock);
         simulation.queue.schedule(0, Event::RunAdversary);
+        if simulation.config.light_count > 0 {
+            simulation.queue.schedule(0, Event::RunLightPayer);
+        }
         Ok(simulation)
     }
 
@@ -201,6 +208,7 @@ impl Simulation {
             Event::FollowUpPayment(group, index) => self.follow_up_payment(group, index),
             Event::InjectFault => self.inject_random_fault()?,
             Event::Repair(repair) => self.apply_repair(repair)?,
+            Event::RunLightPayer => self.run_light_payer(),
             Event::RunAdversary => self.run_adversary()?,
         }
         Ok(())

@@ -69,3 +69,13 @@ fn uneven_networks_recover_from_overload_and_outage() {
         check_recovery(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+#[test]
+fn promises_hold_with_light_accounts_of_which_a_third_cheat() {
+    let mut total = Report::default();
+    for seed in 700..716 {
+        let result = run_simulation(Config::from_seed(seed, None).with_light_accounts(12));
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    assert!(total.counts["light account signed a rival header"] > 0);
+}

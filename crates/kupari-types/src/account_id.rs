@@ -11,6 +11,9 @@ use crate::encoding::create_decode_error;
 /// Precedes the 32 bits of an id that has no 16-bit encoding.
 const ESCAPE: u16 = 0xFFFD;
 
+/// The most light accounts that a network ever opens.
+pub const MAX_LIGHT_ACCOUNT_COUNT: usize = 1 << 20;
+
 /// Identifies an account. A founding member's id is its index in the genesis file, and no id is ever reused.
 /// A decoded value may not be in the [registry](crate::AccountRegistry).
 ///
@@ -36,7 +39,28 @@ impl AccountId {
     /// The sender of the issuer's ledger transactions. No account or payee has this id.
     pub const ISSUER: Self = Self(u16::MAX as u32);
 
-    /// Returns the id as a slice index.
+    /// The id of the first light account. All members have lower ids, so lists by member need no entry for one.
+    pub const FIRST_LIGHT: Self = Self(1 << u16::BITS);
+
+    /// Returns the id of the light account that is opened after `index` others.
+    pub const fn from_light_index(index: usize) -> Self {
+        Self(Self::FIRST_LIGHT.0 + index as u32)
+    }
+
+    /// Returns the inverse of [`Self::from_light_index`], if a light account can have this id.
+    #[inline]
+    pub fn light_index(self) -> Option<usize> {
+        let index = self.0.checked_sub(Self::FIRST_LIGHT.0)? as usize;
+        (index < MAX_LIGHT_ACCOUNT_COUNT).then_some(index)
+    }
+
+    /// Returns whether a light account can have this id.
+    #[inline]
+    pub fn is_light(self) -> bool {
+        self.light_index().is_some()
+    }
+
+    /// Returns the id as an index of a list by member.
     pub fn index(self) -> usize {
         self.0 as usize
     }

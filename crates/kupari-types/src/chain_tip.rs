@@ -51,7 +51,7 @@ pub struct ChainTip<'a> {
     pub(crate) header: Option<&'a Header>,
     pub(crate) digest: &'a Digest,
     pub(crate) summary: ChainSummary,
-    /// The ids below this are the accounts and the ledger.
+    /// The ids below this are the members and the ledger. Whether a light payee exists is a matter of a view.
     pub(crate) payee_count: usize,
     /// Whether the next header is derived in format 1 or 2.
     pub(crate) has_legacy_child: bool,
@@ -314,7 +314,8 @@ impl<'a> ChainTip<'a> {
     }
 
     fn check_payees(&self, payments: &PaymentList) -> Result<(), BatchError> {
-        let are_known = payments.iter().all(|row| row.payee.index() < self.payee_count);
+        let are_known =
+            payments.iter().all(|row| row.payee.index() < self.payee_count || row.payee.is_light());
         are_known.then_some(()).ok_or(BatchError::UnknownPayee)
     }
 

@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 
 pub(crate) use self::public_keys::PublicKeys;
+use crate::ledger::OpeningError;
 use crate::{
-    AccountId, Digest, Domain, GenesisError, KeyChange, KeyVersion, MemberRecord, MemberSet,
+    AccountId, Digest, Domain, GenesisError, KeyChange, KeyVersion, LightDirectory, MemberRecord,
+    MemberSet,
 };
 
 const ENDORSEMENT_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -111,6 +113,19 @@ pub trait Verifier: Send + Sync {
         signature: &Signature,
     ) -> bool {
         key.verify(message, signature)
+    }
+    /// Returns a verifier that takes the keys of light accounts from `directory`.
+    fn with_directory(&self, directory: &LightDirectory) -> Box<dyn Verifier>;
+    /// Checks that only the holder of a secret can sign for `key`, and that it has signed `message`.
+    fn verify_key_holder(
+        &self,
+        key: PublicKey,
+        message: &Digest,
+        signature: &Signature,
+    ) -> Result<(), OpeningError> {
+        let point = CompressedEdwardsY(key.0).decompress();
+        point.filter(|point| !point.is_small_order()).ok_or(OpeningError::InvalidKeys)?;
+        key.verify(message, signature).then_some(()).ok_or(OpeningError::InvalidSignature)
     }
     /// Checks the keys of a `member` that is not in the genesis file.
     fn verify_keys(&self, member: &MemberRecord) -> Result<(), GenesisError> {

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::chain_tip::ChainSummary;
 use crate::{
-    AccountId, AncestorPeaks, Batch, BatchError, CertificateError, CertificateVerifier, ChainTip,
-    Digest, Head, Header, Membership, PaymentList, Totals,
+    AccountId, AccountMap, AncestorPeaks, Batch, BatchError, CertificateError, CertificateVerifier,
+    ChainTip, Digest, Head, Header, Membership, PaymentList, Totals,
 };
 
 /// One payer's part of a cut.
@@ -26,7 +26,7 @@ pub struct CutEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum CutError {
-    #[error("payer {0} is not a member")]
+    #[error("payer {0} has no account")]
     UnknownPayer(AccountId),
     #[error("totals or ancestor peaks of payer {0} do not match its head")]
     InvalidTotals(AccountId),
@@ -51,7 +51,7 @@ impl CutEntry {
         verifier: &mut CertificateVerifier,
     ) -> Result<(), CutError> {
         let header = self.head.header();
-        if !membership.registry.contains(header.payer) {
+        if !membership.registry.is_payer(header.payer) {
             return Err(CutError::UnknownPayer(header.payer));
         }
         if !self.matches_header(membership) {
@@ -71,7 +71,7 @@ impl CutEntry {
         let (mut pair_count, mut are_payees_known) = (0, true);
         self.totals.visit_pairs(|(payee, _)| {
             pair_count += 1;
-            are_payees_known &= payee == ledger_payee || membership.registry.contains(payee);
+            are_payees_known &= payee == ledger_payee || membership.registry.is_valid_id(payee);
         });
         let has_valid_format = match header.commitments {
             Some(commitments) => {
@@ -79,7 +79,10 @@ impl CutEntry {
                     && commitments.pair_count == pair_count
                     && self.peaks.matches_header(header)
             }
-            None => self.totals.dense_count() == Totals::new(membership).dense_count(),
+            None => {
+                !header.payer.is_light()
+                    && self.totals.dense_count() == Totals::new(membership).dense_count()
+            }
         };
         has_valid_format
             && are_payees_known
@@ -102,12 +105,24 @@ impl BorshDeserialize for CutEntry {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The default is the empty chain of a light account.
+#[derive(Clone, Debug, Default)]
 struct Chain {
     head: Option<Arc<Head>>,
     head_digest: Digest,
     summary: ChainSummary,
 }
+
+/// A head commits to its summary, so comparing chains hashes no totals.
+impl PartialEq for Chain {
+    fn eq(&self, other: &Self) -> bool {
+        self.head_digest == other.head_digest
+            && self.head == other.head
+            && (self.head.is_some() || self.summary == other.summary)
+    }
+}
+
+impl Eq for Chain {}
 
 impl BorshSerialize for Chain {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -149,12 +164,13 @@ fn read_summary(head: Option<&Arc<Head>>, reader: &mut impl Read) -> io::Result<
 /// member's outflow equals its outflow in one of the two, and its inflow is at least its inflow in
 /// that one. Hence the merge of two solvent cuts is solvent, and the order of merges is irrelevant.
 ///
-/// Methods that take a [`AccountId`] panic if it is out of range.
+/// Methods that take an [`AccountId`] panic unless it is [valid](crate::AccountRegistry::is_valid_id). Light
+/// accounts take memory only once they have paid or been paid, and add nothing to the cost of a clone.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
-    chains: Vec<Chain>,
+    chains: AccountMap<Chain>,
     /// By payee, with the ledger: the sum of every payer's total for it.
-    inflows: Vec<u128>,
+    inflows: AccountMap<u128>,
 }
 
 impl Cut {
@@ -164,38 +180,68 @@ impl Cut {
             ChainSummary { totals: Totals::new(membership).into(), peaks: Arc::default() };
         let chain = Chain { head: None, head_digest: *membership.config.network_id(), summary };
         let founder_count = membership.config.ledger_payee().index();
-        let mut cut =
-            Self { chains: vec![chain; founder_count], inflows: vec![0; founder_count + 1] };
+        let mut cut = Self {
+            chains: vec![chain; founder_count].into(),
+            inflows: vec![0; founder_count + 1].into(),
+        };
         cut.add_accounts(membership.registry.account_count(), membership.config.network_id());
         cut
     }
 
-    /// Returns the number of accounts that the cut has.
+    /// Returns the number of accounts that the cut has, without light ones.
     pub fn account_count(&self) -> usize {
-        self.chains.len()
+        self.chains.members().len()
+    }
+
+    /// Iterates over the members, and the light accounts that have a head, in increasing order.
+    pub fn iter_payers(&self) -> impl Iterator<Item = AccountId> + Clone {
+        self.chains.iter().map(|(payer, _)| payer)
+    }
+
+    /// Iterates over the light accounts from `first` on that have a head, in increasing order.
+    pub fn iter_light_payers(&self, first: AccountId) -> impl Iterator<Item = AccountId> + Clone {
+        self.chains.light().iter_from(first).map(|(payer, _)| payer)
+    }
+
+    /// Iterates over the light accounts with another head than in `other`, in increasing order. If one cut
+    /// descends from a clone of the other, the time depends only on the changes since.
+    pub fn iter_changed_light_payers<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = AccountId> {
+        self.chains.iter_light_changes(&other.chains)
+    }
+
+    /// Like [`Cut::iter_changed_light_payers`], for the light accounts with another inflow.
+    pub fn iter_changed_light_payees<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = AccountId> {
+        self.inflows.iter_light_changes(&other.inflows)
     }
 
     /// Adds empty chains up to `account_count`. They take no header in the format of earlier releases.
     pub fn add_accounts(&mut self, account_count: usize, network_id: &Digest) {
         let summary = ChainSummary { totals: Arc::default(), peaks: Arc::default() };
         let chain = Chain { head: None, head_digest: *network_id, summary };
-        self.chains.resize(account_count.max(self.chains.len()), chain);
-        self.inflows.resize(account_count.max(self.inflows.len()), 0);
+        let (chains, inflows) = (self.chains.members_mut(), self.inflows.members_mut());
+        chains.resize(account_count.max(chains.len()), chain);
+        inflows.resize(account_count.max(inflows.len()), 0);
     }
 
     /// Returns the head of `payer`, unless its chain is empty.
     pub fn get_head(&self, payer: AccountId) -> Option<&Arc<Head>> {
-        self.chains[payer.index()].head.as_ref()
+        self.chains[payer].head.as_ref()
     }
 
-    /// Returns the digest of the head of `payer`, or the network id for an empty chain.
+    /// Returns the digest of the head of `payer`, or for an empty chain the network id, or zeros if it is light.
     pub fn get_head_digest(&self, payer: AccountId) -> &Digest {
-        &self.chains[payer.index()].head_digest
+        &self.chains[payer].head_digest
     }
 
     /// Returns the head of `payer` with its totals, unless its chain is empty.
     pub fn get_entry(&self, payer: AccountId) -> Option<CutEntry> {
-        let chain = &self.chains[payer.index()];
+        let chain = &self.chains[payer];
         Some(chain.summary.clone().into_entry(chain.head.clone()?))
     }
 
@@ -211,7 +257,7 @@ impl Cut {
 
     /// Returns the totals of `payer`.
     pub fn get_totals(&self, payer: AccountId) -> &Totals {
-        &self.chains[payer.index()].summary.totals
+        &self.chains[payer].summary.totals
     }
 
     /// Returns the sum of all payments and withdrawals by `member`.
@@ -221,7 +267,7 @@ impl Cut {
 
     /// Returns the sum of all payments to `member`.
     pub fn get_inflow(&self, member: AccountId) -> u128 {
-        self.inflows[member.index()]
+        self.inflows[member]
     }
 
     /// Returns the height of the block that the head of `payer` names, or 0.
@@ -231,13 +277,13 @@ impl Cut {
 
     /// Returns the certified end of the chain of `payer`.
     pub fn get_tip(&self, payer: AccountId) -> ChainTip<'_> {
-        let Chain { head, head_digest, summary } = &self.chains[payer.index()];
+        let Chain { head, head_digest, summary } = &self.chains[payer];
         ChainTip {
             payer,
             header: head.as_deref().map(Head::header),
             digest: head_digest,
             summary: summary.clone(),
-            payee_count: self.inflows.len(),
+            payee_count: self.inflows.members().len(),
             has_legacy_child: false,
         }
     }
@@ -265,7 +311,7 @@ impl Cut {
     /// Checks that `batch` is a valid next batch of its payer, apart from signature and funds.
     pub fn check_extension(&self, batch: &Batch) -> Result<(), BatchError> {
         let payer = batch.header().payer;
-        self.chains.get(payer.index()).ok_or(BatchError::UnknownPayer)?;
+        self.chains.get(payer).ok_or(BatchError::UnknownPayer)?;
         self.get_tip(payer).check_extension(batch).map(drop)
     }
 
@@ -277,10 +323,9 @@ impl Cut {
     pub fn apply_batch(&mut self, batch: &Batch, head: Arc<Head>) {
         let payer = batch.header().payer;
         let summary = self.get_tip(payer).append_checked([batch]).summary;
-        self.chains[payer.index()] =
-            Chain { head: Some(head), head_digest: *batch.digest(), summary };
+        self.chains[payer] = Chain { head: Some(head), head_digest: *batch.digest(), summary };
         for row in batch.payments().iter() {
-            self.inflows[row.payee.index()] += u128::from(row.amount);
+            self.inflows[row.payee] += u128::from(row.amount);
         }
     }
 
@@ -291,13 +336,15 @@ impl Cut {
         if header.index <= self.get_index(header.payer) {
             return false;
         }
-        let chain = &mut self.chains[header.payer.index()];
+        let chain = &mut self.chains[header.payer];
         chain.head = Some(entry.head.clone());
         chain.head_digest = header.compute_digest();
         let summary = ChainSummary { totals: entry.totals.clone(), peaks: entry.peaks.clone() };
         let old_totals = std::mem::replace(&mut chain.summary, summary).totals;
-        old_totals.visit_pairs(|(payee, total)| self.inflows[payee.index()] -= u128::from(total));
-        entry.totals.visit_pairs(|(payee, total)| self.inflows[payee.index()] += u128::from(total));
+        for (payee, [old_total, new_total]) in old_totals.list_differences(&entry.totals) {
+            let inflow = &mut self.inflows[payee];
+            *inflow = *inflow + u128::from(new_total) - u128::from(old_total);
+        }
         true
     }
 

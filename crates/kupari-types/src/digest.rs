@@ -66,6 +66,12 @@ pub enum Domain {
     AncestorNode = 77,
     AncestorRoot = 78,
     LedgerSettledHead = 79,
+    LightApplication = 100,
+    LightLeaf = 101,
+    LightBranch = 102,
+    LedgerLightView = 103,
+    LedgerLightList = 104,
+    CheckpointUpload = 105,
 }
 
 /// A SHA-256 output.

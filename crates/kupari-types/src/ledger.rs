@@ -5,6 +5,8 @@ mod application;
 mod credential;
 mod fraud_proof;
 mod governance;
+mod light;
+mod light_view;
 mod lineage;
 mod owner;
 mod settled_head;
@@ -30,6 +32,12 @@ pub use self::governance::{
     DEMAND_BLOCK_COUNT, Demand, EvidenceExpiry, Governance, MAX_APPLICATION_COUNT,
     MAX_DEMAND_COUNT, Owner, READY_BLOCK_COUNT, Tally,
 };
+pub use self::light::{
+    LIGHT_WINDOW, LightAccount, LightAccounts, LightApplication, LightChanges, LightRecord,
+    MAX_LIGHT_ROW_COUNT, MAX_OPENINGS_PER_TRANSACTION, MAX_PAYEE_LIMIT, MAX_PAYEE_LIMIT_SUM,
+    OpeningError, PAYEES_PER_MIN_BOND, get_min_light_bond,
+};
+pub use self::light_view::{LightList, LightQuery, LightView, MAX_LOOKUP_COUNT};
 pub use self::lineage::{BlockId, Lineage};
 pub use self::owner::{
     MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, OwnerStatus, SignedOwnerRequest,
@@ -43,13 +51,14 @@ pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer, TimeAnswer,
 };
 pub use self::update::{
-    AcceptedHeads, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer, UpdateQuery,
+    AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer,
+    UpdateQuery,
 };
 pub use self::upgrade::{
     ACTIVATION_BLOCK_COUNT, Activation, FORMAT_VERSION_HEADER, FORMAT_VERSIONS, FormatVersion,
     INITIAL_FORMAT_VERSION, NEWEST_FORMAT_VERSION, OutdatedProgram, Upgrade, check_active_version,
 };
-pub use self::view::{BlockStamp, LedgerView};
+pub use self::view::{BlockStamp, LedgerView, ViewChanges};
 pub use self::writer_record::{ClaimKind, SignedRequest, WitnessRequest, WriterRecord};
 use crate::{
     AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, MemberRecord, MemberSet,
@@ -174,20 +183,33 @@ pub struct WalletTransfer {
     pub amount: u64,
 }
 
+/// A closed account without funds.
+impl Default for AccountView {
+    fn default() -> Self {
+        Self { status: AccountStatus::Closed, ..Self::new(0, 0, 0) }
+    }
+}
+
 impl AccountView {
     /// Returns the new account of `record`, or without one the registry's closed placeholder.
     pub(crate) fn from_record(record: Option<&MemberRecord>, opening_wallet: u128) -> Self {
-        let deposit = record.map_or(0, |record| record.deposit_minor.into());
+        let open = |it: &MemberRecord| Self::new(it.deposit_minor, it.bond_minor, opening_wallet);
+        record.map_or_else(Self::default, open)
+    }
+
+    /// Returns an account that has just been opened with these funds.
+    pub fn new(deposit: u64, bond: u64, wallet: u128) -> Self {
+        let deposit = deposit.into();
         Self {
-            status: record.map_or(AccountStatus::Closed, |_| AccountStatus::Active),
+            status: AccountStatus::Active,
             is_slashed: false,
-            wallet: record.map_or(0, |_| opening_wallet),
+            wallet,
             deposited: deposit,
             released: 0,
             withdrawn: 0,
             settled: deposit,
             settled_outflow: 0,
-            bond: record.map_or(0, |record| record.bond_minor),
+            bond,
             rewarded: 0,
             accepted_index: 0,
             accepted_outflow: 0,
@@ -218,6 +240,28 @@ impl AccountView {
     pub fn compute_outflow_limit(&self, inflow: u128) -> u128 {
         (self.deposited + inflow).saturating_sub(self.released)
     }
+}
+
+/// A part of a checkpoint. The ledger merges all parts together, because cyclic payments can leave each insolvent.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointPart {
+    /// Tells the sender's checkpoints apart.
+    pub upload_id: Digest,
+    /// The number of earlier parts.
+    pub index: u16,
+    /// The number of all parts.
+    pub count: u16,
+    /// The heads and totals, in payer order.
+    pub entries: Vec<CutEntry>,
+}
+
+/// The fields of a [`Transaction::SubmitLocks`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the transaction documents the fields")]
+pub struct LightLocks {
+    pub payer: AccountId,
+    pub head: Option<CutEntry>,
+    pub batches: Vec<Arc<Batch>>,
 }
 
 /// A request to the ledger.
@@ -321,6 +365,12 @@ pub enum Transaction {
     SupportVersion(FormatVersion),
     /// Executes an [`OwnerAction::Redeem`]. Its sender is [`AccountId::ISSUER`], which then pays the owner.
     Redeem(SignedOwnerRequest),
+    /// Opens all of these light accounts or none. Its sender is the issuer, which holds their deposits and bonds.
+    OpenLightAccounts(Vec<LightApplication>),
+    /// The `SubmitLocks` of several light accounts, in payer order. Each has its own outcome.
+    SubmitLightLocks(Vec<LightLocks>),
+    /// A part of a checkpoint that exceeds one transaction.
+    UploadCheckpoint(CheckpointPart),
 }
 
 impl Transaction {

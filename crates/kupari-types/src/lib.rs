@@ -6,6 +6,8 @@
 //! A [`Receipt`] proves one payment to anyone who has the [`Genesis`] file.
 
 mod account_id;
+mod account_map;
+mod account_set;
 mod ancestors;
 mod batch;
 mod certificate;
@@ -19,10 +21,12 @@ mod digest;
 pub mod encoding;
 mod fair_share;
 mod genesis;
+mod head_indexes;
 mod header;
 mod iso_account;
 pub mod ledger;
 pub mod legacy;
+mod light_map;
 mod log_position;
 mod member_set;
 mod membership;
@@ -37,7 +41,9 @@ pub mod text;
 mod time;
 mod totals;
 
-pub use account_id::AccountId;
+pub use account_id::{AccountId, MAX_LIGHT_ACCOUNT_COUNT};
+pub use account_map::AccountMap;
+pub use account_set::AccountSet;
 pub use ancestors::{AncestorPeaks, AncestorProof, AncestorTree};
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
@@ -51,15 +57,17 @@ pub use details::{
 pub use digest::{Digest, Domain};
 pub use fair_share::{FairShare, ShareLimits, Usage};
 pub use genesis::{Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, Parameters};
+pub use head_indexes::{HEAD_INDEX_BYTES, HeadIndexes};
 pub use header::{
     Commitments, Generation, Header, HeaderBody, MAX_GENERATION, SignedHeader, get_generation,
 };
 pub use iso_account::{MAX_ACCOUNT_ID_CHARS, format_account_id};
+pub use light_map::{LightMap, Versioned};
 pub use log_position::{Position, Term};
 pub use member_set::MemberSet;
 pub use membership::{
-    AccountRegistry, Committee, Epoch, KeyChange, KeyVersion, LatestMembership, MAX_KEY_VERSION,
-    MAX_WRAPPED_SECRET_COUNT, Membership, NetworkConfig, NodeKeys, Roster,
+    AccountRegistry, Committee, Epoch, KeyChange, KeyVersion, LatestMembership, LightDirectory,
+    MAX_KEY_VERSION, MAX_WRAPPED_SECRET_COUNT, Membership, NetworkConfig, NodeKeys, Roster,
 };
 pub use merkle::{MerkleProof, MerkleTree};
 pub use rate::RateLimit;

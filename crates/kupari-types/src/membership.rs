@@ -2,6 +2,7 @@
 
 mod committee;
 mod config;
+mod directory;
 mod keys;
 mod latest;
 mod registry;
@@ -11,12 +12,13 @@ use std::sync::Arc;
 
 pub use self::committee::Committee;
 pub use self::config::NetworkConfig;
+pub use self::directory::LightDirectory;
 pub use self::keys::{KeyChange, KeyVersion, MAX_KEY_VERSION, MAX_WRAPPED_SECRET_COUNT, NodeKeys};
 pub use self::latest::LatestMembership;
 pub use self::registry::AccountRegistry;
 pub use self::roster::{Epoch, Roster};
 use crate::crypto::{PublicKey, PublicKeys, Verifier};
-use crate::ledger::AccountView;
+use crate::ledger::{AccountView, LedgerView};
 use crate::{AccountId, Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, MemberSet};
 
 /// A network's configuration, accounts and committees, as of one [`Roster`].
@@ -98,6 +100,21 @@ impl Membership {
         Arc::new(membership)
     }
 
+    /// Returns the membership as of `view`, which the ledger has signed, and adds its light accounts to the directory.
+    pub fn with_view(self: &Arc<Self>, view: &LedgerView) -> Arc<Self> {
+        self.registry.light().insert_all(&view.light);
+        self.with_roster(&view.governance.roster)
+    }
+
+    /// Returns this membership with an empty directory of its own, for a simulated process.
+    pub fn with_empty_directory(&self) -> Self {
+        let founder_registry = self.founder_registry.with_empty_directory();
+        let registry = founder_registry
+            .with_admitted(self.roster.admitted())
+            .with_key_changes(self.roster.key_changes());
+        Self { registry, founder_registry, ..self.clone() }
+    }
+
     /// Returns the membership of the genesis file.
     pub fn to_genesis(&self) -> Self {
         let (registry, committee) = (self.founder_registry.clone(), self.founders.clone());
@@ -112,6 +129,9 @@ impl Membership {
         // The payee of withdrawals takes an id too.
         if genesis.members.len() == MAX_MEMBER_COUNT {
             return Err(GenesisError::MemberCount(MAX_MEMBER_COUNT + 1));
+        }
+        if self.registry.light().find_by_name(&member.name).is_some() {
+            return Err(GenesisError::Duplicate { member: member.name.clone() });
         }
         self.validate_new_keys(member)
     }
@@ -131,6 +151,10 @@ impl Membership {
     }
 
     fn is_node_key(&self, key: PublicKey) -> bool {
+        self.registry.light().find_by_key(&key).is_some() || self.is_member_key(key)
+    }
+
+    pub(crate) fn is_member_key(&self, key: PublicKey) -> bool {
         self.registry.iter_firms().any(|(_, record)| record.signing_key == key)
             || self.registry.iter_all_replacements().any(|keys| keys.signing_key == key)
     }

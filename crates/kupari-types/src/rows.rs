@@ -109,11 +109,15 @@ impl PaymentList {
         self.legacy.as_deref()
     }
 
-    fn iter_range(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Row> + '_ {
-        indexes.map(|index| match self.as_legacy().map(|payments| payments.get(index)) {
+    pub(crate) fn get_row(&self, index: usize) -> Row {
+        match self.as_legacy().map(|payments| payments.get(index)) {
             Some(payment) => Row { payee: payment.payee, payment_count: 1, amount: payment.amount },
             None => self.rows[index],
-        })
+        }
+    }
+
+    fn iter_range(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Row> + '_ {
+        indexes.map(|index| self.get_row(index))
     }
 
     /// Iterates over the rows.

@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use self::lazy::LazyTrie;
 use self::trie::{Pair, TotalsTrie};
 use crate::encoding::{create_decode_error, read_varint, write_varint};
-use crate::{AccountId, Digest, Domain, MAX_MEMBER_COUNT, Membership, PaymentList};
+use crate::{
+    AccountId, Digest, Domain, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership, PaymentList,
+};
 
 /// Precedes the encoding of sparse totals. In that of dense ones, it would be an impossible length.
 const SPARSE_MARKER: [u8; 4] = [0xFF; 4];
@@ -90,6 +92,26 @@ impl Totals {
         Self { trie: self.trie.with_increments(amounts), dense_count: self.dense_count }
     }
 
+    /// Returns the totals of the payees that are not light accounts.
+    pub fn omit_light_payees(&self) -> Self {
+        let mut pairs = Vec::new();
+        self.visit_pairs(|pair| pairs.extend((!pair.0.is_light()).then_some(pair)));
+        Self::default().with_changes(pairs)
+    }
+
+    /// Returns each payee whose total differs in `other`, with this total and that one, in no particular order.
+    pub fn list_differences(&self, other: &Self) -> Vec<(AccountId, [u64; 2])> {
+        let mut differences = Vec::new();
+        self.visit_pairs(|(payee, total)| {
+            differences.extend((other.get(payee) == 0).then_some((payee, [total, 0])))
+        });
+        other.visit_pairs(|(payee, other_total)| {
+            let total = self.get(payee);
+            differences.extend((total != other_total).then_some((payee, [total, other_total])))
+        });
+        differences
+    }
+
     /// Returns whether no total is smaller than in `earlier`.
     pub fn is_at_least(&self, earlier: &Self) -> bool {
         let mut is_at_least = true;
@@ -161,7 +183,7 @@ impl BorshDeserialize for Totals {
 /// Returns the nonzero totals in `input`, and the id after its last payee.
 fn parse_pairs(mut input: &[u8], is_sparse: bool) -> Option<(Vec<Pair>, u64)> {
     let (mut pairs, mut id) = (Vec::new(), 0_u64);
-    for _ in 0..=MAX_MEMBER_COUNT {
+    for _ in 0..=MAX_MEMBER_COUNT + usize::from(is_sparse) * MAX_LIGHT_ACCOUNT_COUNT {
         if input.is_empty() {
             break;
         }

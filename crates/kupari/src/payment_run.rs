@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{NewPayment, Status};
+use kupari_client::api::{AccountQuery, Member, NewPayment, Status};
 use kupari_client::{MemberClient, NodeClient};
 use kupari_files::table::read_bytes;
 use kupari_payment_files::{Row, Validator, decode_file, pain_file};
@@ -91,7 +91,7 @@ pub async fn execute_run(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
         );
     }
-    let members = client.call(NodeClient::list_members).await?;
+    let members = list_payees(client).await?;
     let create_validator = || Validator::new(&payer, currency, members.clone(), template.clone());
     let is_interactive =
         !args.yes && !args.dry_run && std::io::IsTerminal::is_terminal(&std::io::stdin());
@@ -214,4 +214,19 @@ fn confirm_run() -> Result<()> {
     let is_confirmed = crate::prompt::ask_confirmation("Payments cannot be reversed. Pay?", "pay")?;
     ensure!(is_confirmed, "not confirmed; nothing was submitted");
     Ok(())
+}
+
+/// Returns every member and light account, because a file may spell a name in another letter case or as an account id.
+async fn list_payees(client: &MemberClient) -> Result<Vec<Member>> {
+    let (mut payees, mut query) =
+        (Vec::new(), AccountQuery { limit: Some(10_000), ..Default::default() });
+    loop {
+        let page = client.call(|node| node.list_accounts(&query)).await?;
+        payees
+            .extend(page.data.into_iter().map(|it| Member { name: it.name, ..Member::default() }));
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            return Ok(payees);
+        }
+    }
 }

@@ -234,12 +234,12 @@ impl Attacker {
         let request = match links.rng.random_range(0..4) {
             0 => PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
                 view_height: Some(0),
-                indexes: vec![0; member_count],
+                indexes: vec![0; member_count].into(),
                 scope: CutScope::Full,
             })),
             1 => PeerMessage::CatchUp(CatchUpMessage::LockQuery {
                 nonce: links.rng.random(),
-                indexes: vec![0; member_count],
+                indexes: vec![0; member_count].into(),
                 failure_end: Default::default(),
             }),
             2 => PeerMessage::Feed(FeedMessage::ReceiptQuery(query)),

@@ -136,7 +136,7 @@ impl Coalition {
     pub async fn fetch_seal(&self, payer: AccountId, peer: AccountId) -> Result<Cut> {
         let membership = &self.setups[&payer].membership;
         let request = CatchUpMessage::CutRequest(CutRequest {
-            indexes: vec![0; membership.registry.account_count()],
+            indexes: vec![0; membership.registry.account_count()].into(),
             scope: CutScope::Compact,
             view_height: None,
         });

@@ -133,6 +133,40 @@ pub struct Member {
     pub newest_format_version: Option<u16>,
 }
 
+/// The query of `GET /v1/accounts`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// Selects the names that start with this text, in any letter case.
+    pub prefix: Option<String>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+    /// The largest number of accounts. The default is 100.
+    #[param(minimum = 1, maximum = 10_000)]
+    pub limit: Option<u32>,
+}
+
+/// One page of the accounts that can be paid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountPage {
+    /// Members and light accounts, in the order of their names in lower case.
+    pub data: Vec<Account>,
+    /// Null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// A member or a light account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    /// The registered name, which is case-sensitive.
+    pub name: String,
+    /// Whether it is closing or closed. A payment to it still settles, into its wallet.
+    pub closed: bool,
+    /// Whether it is a light account, which never endorses.
+    pub light: bool,
+}
+
 /// The response to a request that starts background work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Acknowledgement {

@@ -20,7 +20,7 @@ use crate::http::{create_client_builder, is_remote_plaintext_url};
 /// How long a response may take to begin or stall, in addition to [`compute_transfer_time`].
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
 /// Above the size of any block.
-const MAX_RESPONSE_BYTES: usize = 32 << 20;
+const MAX_RESPONSE_BYTES: usize = 512 << 20;
 
 /// A connection pool. Clones share it.
 #[derive(Clone)]

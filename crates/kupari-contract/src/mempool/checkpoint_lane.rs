@@ -10,13 +10,35 @@ mod tests;
 use std::collections::VecDeque;
 use std::mem::discriminant;
 
-use kupari_types::ledger::{LedgerView, Transaction};
+use kupari_types::ledger::{LIGHT_WINDOW, LedgerView, Transaction};
 use kupari_types::{AccountId, CutEntry, Digest, MAX_LOCKED_HEADERS, Membership};
 
 use crate::limits::{
     CHECKPOINT_LANE_BYTES, CHECKPOINT_LANE_WORK, HEAD_WORK, QUEUED_CHECKPOINTS_PER_MEMBER,
 };
 use crate::{AdmissionError, AuthenticatedTransaction, Limits};
+
+/// What is left of the lane in one block.
+pub(super) struct LaneBudget {
+    free_bytes: usize,
+    free_work: usize,
+}
+
+impl LaneBudget {
+    pub(super) fn new() -> Self {
+        Self { free_bytes: CHECKPOINT_LANE_BYTES, free_work: CHECKPOINT_LANE_WORK }
+    }
+
+    /// Returns whether there was room.
+    pub(super) fn take(&mut self, byte_count: usize, work: usize) -> bool {
+        let has_room = byte_count <= self.free_bytes && work <= self.free_work;
+        if has_room {
+            (self.free_bytes, self.free_work) =
+                (self.free_bytes - byte_count, self.free_work - work);
+        }
+        has_room
+    }
+}
 
 pub(super) struct CheckpointLane {
     senders: Vec<SenderQueue>,
@@ -121,9 +143,9 @@ impl CheckpointLane {
     pub(super) fn select_transactions(
         &mut self,
         view: &LedgerView,
+        budget: &mut LaneBudget,
     ) -> Vec<AuthenticatedTransaction> {
         let mut selection = Vec::new();
-        let (mut free_bytes, mut free_work) = (CHECKPOINT_LANE_BYTES, CHECKPOINT_LANE_WORK);
         for _ in 0..QUEUED_CHECKPOINTS_PER_MEMBER {
             let mut senders: Vec<_> = self.senders.iter_mut().collect();
             senders.sort_by_key(|sender| sender.get_rank());
@@ -132,8 +154,7 @@ impl CheckpointLane {
                 let work = estimate_work(checkpoint, view);
                 // Without work it has no effect, and so will not be in the block.
                 let byte_count = if work == 0 { 0 } else { checkpoint.byte_count };
-                if byte_count <= free_bytes && work <= free_work {
-                    (free_bytes, free_work) = (free_bytes - byte_count, free_work - work);
+                if budget.take(byte_count, work) {
                     self.served_count += 1;
                     selection.extend(sender.take_turn(self.served_count, self.locks_per_turn));
                 }
@@ -148,6 +169,9 @@ fn estimate_work(checkpoint: &AuthenticatedTransaction, view: &LedgerView) -> us
     let entries = match &checkpoint.signed.transaction {
         Transaction::SubmitCheckpoint { entries, .. } => entries,
         Transaction::ReportHandover { requests, .. } => return 1 + requests.len(),
+        Transaction::SubmitLightLocks(submissions) => {
+            return submissions.len() * (HEAD_WORK + 1 + LIGHT_WINDOW);
+        }
         // It has overflowed from the seal lane, and has at most one head.
         _ => return HEAD_WORK + MAX_LOCKED_HEADERS,
     };

@@ -1,7 +1,7 @@
 //! The queue of fraud proofs.
 //!
 //! A proof is verified before it is queued, and only if it slashes someone new or is the first to
-//! halt payouts. So the lane cannot be spammed: it receives at most n + 1 proofs ever.
+//! halt payouts. So the lane cannot be spammed: it receives at most one proof per account, and one more.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::limits::PROOF_LANE_BYTES;
 use crate::{AdmissionError, AuthenticatedTransaction};
 
 /// The number of invalid proofs with certificates that are checked per block. Each may cost two
-/// pairing checks. Outsiders share one quota, and cannot use up a member's.
+/// pairing checks. Outsiders and light accounts share one quota, and cannot use up a member's.
 const FAILURES_PER_MEMBER: usize = 1;
 const FAILURES_OF_OUTSIDERS: usize = 32;
 const VERIFIED_CERTIFICATE_CAPACITY: usize = 64;
@@ -48,8 +48,8 @@ impl ProofLane {
         if proof.halts_payouts() && !view.is_halted {
             id = Some(self.halting_id?);
         }
-        for offender in proof.get_offenders().iter() {
-            if !view.accounts.get(offender.index())?.is_slashed {
+        for offender in proof.get_offenders() {
+            if !view.find_account(offender)?.is_slashed {
                 id = Some(*self.slashing_ids.get(&offender)?);
             }
         }
@@ -63,6 +63,7 @@ impl ProofLane {
         proof: &FraudProof,
         sender: Option<AccountId>,
     ) -> Result<(), AdmissionError> {
+        let sender = sender.filter(|sender| !sender.is_light());
         let needs_pairing = !matches!(proof, FraudProof::DoubleSpend(_));
         let failure_count = self.failure_counts.entry(sender).or_default();
         let quota = sender.map_or(FAILURES_OF_OUTSIDERS, |_| FAILURES_PER_MEMBER);
@@ -71,7 +72,7 @@ impl ProofLane {
         }
         let result = proof.verify(&self.membership, &mut self.verifier);
         result.inspect_err(|_| *failure_count += usize::from(needs_pairing))?;
-        for offender in proof.get_offenders().iter() {
+        for offender in proof.get_offenders() {
             self.slashing_ids.entry(offender).or_insert(id);
         }
         self.halting_id = self.halting_id.or(proof.halts_payouts().then_some(id));

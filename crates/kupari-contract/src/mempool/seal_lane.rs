@@ -3,6 +3,7 @@
 //! Every member has an equal share of each block, so nobody can delay another's transaction. One
 //! that exceeds the share takes the member's turn in the checkpoint lane instead.
 
+use kupari_types::ledger::Transaction;
 use kupari_types::{AccountId, Membership};
 
 use crate::limits::PROOF_LANE_BYTES;
@@ -30,7 +31,9 @@ impl SealLane {
     ) -> bool {
         let queue = &self.queues[sender.index()];
         let limits = Limits::new(self.queues.len());
-        queue.len() < limits.seal_transactions_per_member
+        // Each of its heads may cost a pairing check.
+        !matches!(&transaction.signed.transaction, Transaction::SubmitLightLocks(list) if list.len() > 1)
+            && queue.len() < limits.seal_transactions_per_member
             && count_bytes(queue) + transaction.byte_count <= limits.seal_bytes_per_member
     }
 

@@ -112,9 +112,9 @@ impl Fixture {
         sender: AccountId,
         transaction: Transaction,
     ) -> SignedTransaction {
-        let keys = match sender {
-            AccountId::ISSUER => self.network.ledger_keys.as_ref(),
-            _ => self.network.keys[sender.index()].as_ref(),
+        let keys = &*match sender {
+            AccountId::ISSUER => self.network.ledger_keys.clone(),
+            _ => self.network.get_keys(sender),
         };
         SignedTransaction::sign(
             &self.network.membership,
@@ -179,12 +179,14 @@ impl Fixture {
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
         let firms = Vec::from_iter(self.network.membership.registry.iter_firms().map(|it| it.0));
-        for &member in &firms {
+        let light = view.light.iter_from(AccountId::FIRST_LIGHT);
+        for member in firms.iter().copied().chain(light.clone().map(|(id, _)| id)) {
             let account = view.get_account(member);
-            funds_in += account.deposited + u128::from(TestNetwork::BOND);
+            let bond = view.light.get(member).map_or(TestNetwork::BOND, |it| it.record.bond_minor);
+            funds_in += account.deposited + u128::from(bond);
             let returned_bond =
                 u128::from(view.get_returned_bond(&self.network.membership, member));
-            if view.governance.roster.is_unbonded(member) {
+            if view.governance.roster.is_unbonded(member) || returned_bond > 0 {
                 returned_sum += returned_bond + account.rewarded;
             }
             funds_out += returned_bond
@@ -202,9 +204,10 @@ impl Fixture {
             let transfers = self.ledger.contract().transfers().iter().filter(|it| it.kind == kind);
             transfers.map(|transfer| u128::from(transfer.amount)).sum::<u128>()
         };
-        let opening_sum = u128::from(DEPOSIT) * firms.len() as u128;
+        let opening_sum = u128::from(DEPOSIT) * firms.len() as u128
+            + light.map(|(_, it)| u128::from(it.record.deposit_minor)).sum::<u128>();
         assert_eq!(
-            view.accounts.iter().map(|account| account.wallet + account.settled).sum::<u128>(),
+            view.iter_accounts().map(|(_, account)| account.wallet + account.settled).sum::<u128>(),
             opening_sum + returned_sum + sum_transfers(TransferKind::Credit)
                 - sum_transfers(TransferKind::Redemption)
         );

@@ -8,6 +8,7 @@ mod fixture;
 mod fraud;
 mod handovers;
 mod inclusion;
+mod light;
 mod node_keys;
 mod owners;
 mod properties;

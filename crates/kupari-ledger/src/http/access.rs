@@ -1,5 +1,5 @@
 //! Who may read the ledger: the members, the issuer and the ledger's operator, over TLS.
-//! Anyone may read a devnet's.
+//! A light account reads only its own state and other accounts' names. Anyone may read a devnet's.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,17 @@ pub(super) enum Channel {
 /// The member that sent an authorized request, if one did. It is an extension of the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Reader(pub Option<AccountId>);
+
+/// The light account that sent an authorized request, if one did. It is an extension of the request.
+#[derive(Clone, Copy)]
+pub(super) struct LightReader(pub Option<AccountId>);
+
+impl LightReader {
+    /// Fails if a light account asks for the state of another `account`.
+    pub(super) fn check_account(self, account: AccountId) -> Result<(), ApiError> {
+        self.0.is_none_or(|own| own == account).then_some(()).ok_or(ApiError::LightReader)
+    }
+}
 
 pub(crate) struct AccessControl {
     pub(super) membership: LatestMembership,
@@ -68,6 +79,7 @@ impl AccessControl {
         let registry = &self.membership.get().registry;
         let mut firms = registry.iter_firms().map(|(member, _)| member);
         let member = firms.find(|&member| registry.find_signing_key(member) == Some(&key));
+        let member = member.or_else(|| registry.light().find_by_key(&key));
         let is_known =
             member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
         let is_recent =
@@ -106,8 +118,21 @@ pub(super) async fn identify_sender(
     run_request(access.authorize_request(&request).unwrap_or(Reader(None)), request, next).await
 }
 
-/// Reserves the connection of a member, and passes `reader` to the handler.
-async fn run_request(reader: Reader, mut request: Request, next: Next) -> Response {
+/// The middleware of the routes that reveal other accounts' funds.
+pub(super) async fn refuse_light_reader(
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    match request.extensions().get() {
+        Some(LightReader(Some(_))) => Err(ApiError::LightReader),
+        _ => Ok(next.run(request).await),
+    }
+}
+
+/// Reserves the connection of a member, and passes the sender to the handler. A light account reserves nothing.
+async fn run_request(Reader(sender): Reader, mut request: Request, next: Next) -> Response {
+    let reader = Reader(sender.filter(|sender| !sender.is_light()));
+    request.extensions_mut().insert(LightReader(sender.filter(|sender| sender.is_light())));
     if let Some((member, slot)) = reader.0.zip(request.extensions().get::<Arc<Allocation>>()) {
         slot.reserve_units(member, 1);
     }

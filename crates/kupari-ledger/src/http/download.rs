@@ -16,11 +16,13 @@ use kupari_pool::{Lease, Pool};
 use tokio_util::sync::CancellationToken;
 
 use super::Server;
-use super::access::Reader;
+use super::access::{LightReader, Reader};
 use super::problem::ApiError;
 
 /// The large responses that one member may leave unread. A further one closes the oldest.
 pub(super) const MAX_UNREAD_RESPONSES: usize = 32;
+/// The same for all light accounts together.
+pub(super) const MAX_UNREAD_LIGHT_RESPONSES: usize = 1_024;
 /// Up to this size, the limit on connections is the only bound.
 const UNMETERED_BYTES: u64 = 16 << 10;
 const BLOCK_CHUNK_BYTES: usize = 256 << 10;
@@ -40,16 +42,17 @@ impl AsRef<[u8]> for LeasedChunk {
 pub(super) async fn limit_unread_responses(
     State(pools): State<Arc<[Pool]>>,
     Extension(Reader(member)): Extension<Reader>,
+    Extension(LightReader(light)): Extension<LightReader>,
     request: Request,
     next: Next,
 ) -> Response {
     let eviction = request.extensions().get::<CancellationToken>().cloned();
     let response = next.run(request).await;
     let is_large = response.body().size_hint().upper().is_none_or(|size| size > UNMETERED_BYTES);
-    let Some((member, eviction)) = member.zip(eviction).filter(|_| is_large) else {
+    let Some((member, eviction)) = member.or(light).zip(eviction).filter(|_| is_large) else {
         return response;
     };
-    let lease = Arc::new(pools[member.index()].acquire_lease(1, &eviction));
+    let lease = Arc::new(pools[member.index().min(pools.len() - 1)].acquire_lease(1, &eviction));
     response.map(|body| {
         Body::new(body.map_frame(move |frame| {
             frame.map_data(|bytes| Bytes::from_owner(LeasedChunk { bytes, _lease: lease.clone() }))

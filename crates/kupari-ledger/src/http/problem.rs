@@ -34,6 +34,10 @@ pub(crate) enum ApiError {
     UnreadableSettlement,
     #[error("this call needs a credential of a member of network {network_id}")]
     Unauthorized { network_id: Digest, challenge: Digest },
+    #[error("no light account has the id {0}")]
+    UnknownLightAccount(kupari_types::AccountId),
+    #[error("a light account may read only its own state")]
+    LightReader,
     #[error("this call needs TLS; use an https URL with the same port")]
     TlsRequired,
     #[error("the ledger lacks block {0}, which this node has acted on")]
@@ -86,14 +90,16 @@ impl IntoResponse for ApiError {
             }
             Self::Admission(
                 UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
-                | TooManyItems(_) | InvalidAddresses,
+                | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart,
             )
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded", true),
-            Self::UnknownPath | Self::UnknownBlock(_) | Self::UnsettledSequence => {
-                (StatusCode::NOT_FOUND, "not_found", false)
-            }
+            Self::LightReader => (StatusCode::FORBIDDEN, "forbidden", false),
+            Self::UnknownPath
+            | Self::UnknownLightAccount(_)
+            | Self::UnknownBlock(_)
+            | Self::UnsettledSequence => (StatusCode::NOT_FOUND, "not_found", false),
             Self::UnreadableBlock(_) => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_block", true)
             }

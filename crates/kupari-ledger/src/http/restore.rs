@@ -9,7 +9,7 @@ use axum::routing::post;
 use axum::{Extension, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_types::encoding::decode;
-use kupari_types::ledger::{SignedCut, SignedTransaction, Transaction};
+use kupari_types::ledger::{CheckpointPart, SignedCut, SignedTransaction, Transaction};
 use kupari_types::{AccountId, CutEntry, MAX_MEMBER_COUNT, Membership};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -98,7 +98,11 @@ async fn add_checkpoint(
         let signed = decode::<SignedTransaction>(bytes).ok()?;
         AuthenticatedTransaction::new(membership, signed.clone()).ok()?;
         match (signed.sender()?, signed.transaction) {
-            (member, Transaction::SubmitCheckpoint { entries, .. }) => Some((member, entries)),
+            (
+                member,
+                Transaction::SubmitCheckpoint { entries, .. }
+                | Transaction::UploadCheckpoint(CheckpointPart { entries, .. }),
+            ) => Some((member, entries)),
             _ => None,
         }
     };
@@ -117,7 +121,7 @@ impl RestoreServer {
         + 'static,
     ) -> Result<(), ApiError> {
         let membership = self.access.membership.get().clone();
-        let max_bytes = MAX_VIEW_BYTES + Limits::from_membership(&membership).max_transaction_bytes;
+        let max_bytes = MAX_VIEW_BYTES + Limits::from_membership(&membership).get_max_body_bytes();
         let upload = Upload::new(&self.upload_memory, reader);
         let bytes = upload.read_body(body, max_bytes).await?;
         let mut collector = upload.run_until_evicted(self.collector.clone().lock_owned()).await?;

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::MAX_WAIT_MS;
 use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
-use kupari_types::{MAX_MEMBER_COUNT, Membership};
+use kupari_types::{HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership};
 use tokio::time::timeout;
 
 use super::access::Reader;
@@ -20,9 +20,11 @@ use super::upload::Upload;
 use super::{BINARY, ServerState};
 use crate::clock::Reading;
 
-/// Above the size of a view of the largest committee, after 100,000 starts of the ledger.
-pub(super) const MAX_VIEW_BYTES: usize = 2 << 20;
-const MAX_QUERY_BYTES: usize = 8 * MAX_MEMBER_COUNT + 64;
+/// Above the size of a view of the largest committee and 200,000 light accounts.
+pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
+/// The same for a view without light accounts, after 100,000 starts of the ledger.
+const MAX_MEMBER_VIEW_BYTES: usize = 2 << 20;
+const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_ACCOUNT_COUNT) + 64;
 
 pub(super) async fn get_update(
     State(server): ServerState,
@@ -91,11 +93,14 @@ pub(super) async fn read_query(
     body: Body,
 ) -> Result<UpdateQuery, ApiError> {
     let query = decode::<UpdateQuery>(&upload.read_body(body, MAX_QUERY_BYTES).await?);
-    query.ok().filter(|query| query.head_indexes.len() <= member_count).ok_or_else(|| {
-        let cause =
-            format!("body is not an encoded query with at most {member_count} head_indexes");
-        ApiError::InvalidRequest(cause)
-    })
+    query
+        .ok()
+        .filter(|query| query.head_indexes.iter().all(|it| it.members().len() <= member_count))
+        .ok_or_else(|| {
+            let cause =
+                format!("body is not an encoded query with at most {member_count} head_indexes");
+            ApiError::InvalidRequest(cause)
+        })
 }
 
 pub(super) async fn read_view(
@@ -103,7 +108,8 @@ pub(super) async fn read_view(
     upload: Upload,
     body: Body,
 ) -> Result<LedgerView, ApiError> {
-    let bytes = upload.read_body(body, MAX_VIEW_BYTES).await?;
+    let max_bytes = if upload.is_from_member() { MAX_VIEW_BYTES } else { MAX_MEMBER_VIEW_BYTES };
+    let bytes = upload.read_body(body, max_bytes).await?;
     let signed = decode::<LedgerSigned<LedgerView>>(&bytes).ok();
     signed.and_then(|signed| signed.verify(membership)).ok_or_else(|| {
         ApiError::InvalidRequest("body is not a view that this ledger signed".to_owned())

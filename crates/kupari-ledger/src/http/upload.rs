@@ -27,6 +27,10 @@ impl Upload {
         Self { allocation: memory.allocate_units(0), sender }
     }
 
+    pub fn is_from_member(&self) -> bool {
+        self.sender.0.is_some()
+    }
+
     /// Reads `body`, which may have `max_bytes`.
     pub async fn read_body(&self, mut body: Body, max_bytes: usize) -> Result<Vec<u8>, ApiError> {
         if let Reader(Some(member)) = self.sender {

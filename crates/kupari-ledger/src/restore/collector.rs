@@ -28,7 +28,7 @@ pub(super) struct Chain {
 }
 
 pub(crate) struct Collector {
-    member_count: usize,
+    account_count: usize,
     keys: Arc<SecretKeys>,
     /// There are several only if the ledger has forked.
     pub(super) chains: Vec<Chain>,
@@ -41,7 +41,7 @@ pub(crate) struct Collector {
 impl Collector {
     pub(super) fn new(membership: Arc<Membership>, keys: Arc<SecretKeys>) -> Self {
         Self {
-            member_count: membership.registry.account_count(),
+            account_count: membership.registry.account_count(),
             keys,
             chains: Vec::new(),
             heads: HeadPool::new(membership),
@@ -68,7 +68,7 @@ impl Collector {
     /// Takes a verified `view`.
     pub(crate) fn add_view(&mut self, view: LedgerView) {
         self.heads.update_roster(&view);
-        self.member_count = self.member_count.max(view.accounts.len());
+        self.account_count = self.account_count.max(view.accounts.len() + view.light.count());
         if self.chains.iter().any(|chain| chain.view.contains_block(view.get_block_id())) {
             return;
         }
@@ -86,8 +86,8 @@ impl Collector {
         entries: &[CutEntry],
     ) -> Result<(), CutError> {
         let head_count = self.head_counts.entry((member, source)).or_default();
-        if *head_count < MAX_CUTS_PER_MEMBER * self.member_count {
-            for entry in entries.iter().take(self.member_count) {
+        if *head_count < MAX_CUTS_PER_MEMBER * self.account_count {
+            for entry in entries.iter().take(self.account_count) {
                 *head_count += usize::from(self.heads.insert_entry(entry)?);
             }
         }
@@ -106,9 +106,11 @@ impl Collector {
         self.needs_heads = true;
         let Some(Chain { view, .. }) = self.find_main_chain() else { return Ok(()) };
         let contract = Contract::rebuild(self.keys.clone(), view, &self.heads, Vec::new())?;
-        let mut accounts = (0..).map(AccountId).zip(&view.accounts);
-        self.needs_heads = accounts
+        let mut accounts = view.iter_accounts();
+        let needs_heads = accounts
             .any(|(payer, it)| contract.accepted_cut().get_index(payer) < it.accepted_index);
+        drop(accounts);
+        self.needs_heads = needs_heads;
         Ok(())
     }
 }

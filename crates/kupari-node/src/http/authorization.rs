@@ -265,7 +265,7 @@ impl Caller {
 
 /// Returns whether the request reads more than its caller needs to submit and follow its own payments.
 fn needs_read_permission(method: &Method, path: &str) -> bool {
-    let is_open = matches!(path, "/v1/status" | "/v1/members" | "/v1/token")
+    let is_open = matches!(path, "/v1/status" | "/v1/members" | "/v1/accounts" | "/v1/token")
         || path.starts_with("/v1/payments/");
     method.is_safe() && !is_open || path.starts_with("/v1/payment-checks")
 }
@@ -284,7 +284,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let cache_use = match (&parts.method, parts.uri.path()) {
             (&Method::POST, "/v1/payments" | "/v1/payments/bulk" | "/v1/settlements")
             | (_, "/v1/status") => CacheUse::IfKnown,
-            (_, "/v1/members" | "/v1/token") => CacheUse::WithoutLeader,
+            (_, "/v1/members" | "/v1/accounts" | "/v1/token") => CacheUse::WithoutLeader,
             _ => CacheUse::Never,
         };
         let caller = Self::authenticate(api, token.trim_start(), cache_use).await?;

@@ -56,6 +56,7 @@ use super::{
         account::set_balance_alert,
         account::remove_balance_alert,
         account::list_members,
+        super::accounts::list_accounts,
         account::request_settlement,
         token_info::get_token_info,
         health::get_status,

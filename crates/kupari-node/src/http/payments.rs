@@ -462,7 +462,8 @@ pub(super) fn find_payee(membership: &Membership, name: &str) -> Result<AccountI
         return Ok(membership.config.ledger_payee());
     }
     membership.registry.find_account(name).ok_or_else(|| {
-        let detail = format!("payee {name:?} is not a member; /v1/members lists them");
+        let detail =
+            format!("payee {name:?} is not a member or a light account; /v1/accounts lists them");
         ApiError::new(ErrorCode::UnknownPayee, "payee", detail)
     })
 }

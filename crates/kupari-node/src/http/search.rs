@@ -126,7 +126,9 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
     let find_counterparty = |name: String| {
         let ledger = (name == Genesis::LEDGER_NAME).then(|| membership.config.ledger_payee());
         ledger.or(membership.registry.find_account(&name)).ok_or_else(|| {
-            let detail = format!("counterparty {name:?} is not a member; /v1/members lists them");
+            let detail = format!(
+                "counterparty {name:?} is not a member or a light account; /v1/accounts lists them"
+            );
             ApiError::new(ErrorCode::InvalidParameter, "counterparty", detail)
         })
     };

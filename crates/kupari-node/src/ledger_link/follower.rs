@@ -14,11 +14,12 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::{LedgerClient, LedgerError};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
-use kupari_types::Membership;
 use kupari_types::ledger::api::Problem;
 use kupari_types::ledger::{
-    BlockId, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer, UpdateQuery,
+    BlockId, HeadCollector, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer,
+    UpdateQuery,
 };
+use kupari_types::{HeadIndexes, Membership};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tracing::{debug, info, warn};
@@ -38,6 +39,8 @@ pub(super) struct Follower {
     store: ViewStore,
     /// The latest view in `store`, or genesis.
     stored: ObservedView,
+    /// The block of the whole view in `store`, if this process has written that.
+    base_block: Option<BlockId>,
     /// The verified cut in `store`. It replaces a file that is lost while the node runs.
     cut: Option<Arc<SignedCut>>,
     /// The view of `cut`, or genesis.
@@ -61,13 +64,22 @@ impl Follower {
         let verified_cut = cut.clone().and_then(|cut| cut.verify(&membership));
         let cut_view =
             verified_cut.map_or_else(|| LedgerView::from_genesis(&membership), |(view, _)| view);
-        Self { client, membership, store, stored, cut: cut.map(Arc::new), cut_view, observed_views }
+        Self {
+            client,
+            membership,
+            store,
+            stored,
+            base_block: None,
+            cut: cut.map(Arc::new),
+            cut_view,
+            observed_views,
+        }
     }
 
     /// Runs until the receiver of `inputs` is dropped.
     pub async fn run(
         mut self,
-        mut head_requests: watch::Receiver<Vec<u64>>,
+        mut head_requests: watch::Receiver<HeadIndexes>,
         inputs: mpsc::Sender<Input>,
     ) {
         if self.observed_views.wait_for(Option::is_some).await.is_err() {
@@ -75,12 +87,14 @@ impl Follower {
         }
         let (mut backoff, mut is_failing, mut refused_height) = (POLL_BACKOFF, false, 0);
         // The core needs an answer at once at the start, after a failure, and for missing heads.
-        let (mut wait_ms, mut head_indexes) = (0, Vec::new());
+        let (mut wait_ms, mut heads) = (0, None::<HeadCollector>);
+        // A new request would discard the earlier pages, and the core repeats it with every block.
+        let mut has_earlier_page = false;
         loop {
             let answer = tokio::select! {
-                answer = self.fetch_answer(wait_ms, head_indexes.clone()) => answer,
-                Ok(()) = head_requests.changed() => {
-                    (wait_ms, head_indexes) = (0, head_requests.borrow_and_update().clone());
+                answer = self.fetch_answer(wait_ms, heads.as_ref().map(|it| it.indexes().clone())) => answer,
+                Ok(()) = head_requests.changed(), if !has_earlier_page => {
+                    (wait_ms, heads) = (0, Some(HeadCollector::new(head_requests.borrow_and_update().clone())));
                     continue;
                 }
             };
@@ -103,12 +117,18 @@ impl Follower {
             }
             let was_failing = std::mem::replace(&mut is_failing, result.is_err());
             let input = match result {
-                Ok(update) => {
+                Ok(mut update) => {
+                    if let Some(collector) = &mut heads {
+                        let entries = collector.add_page(&update.view, update.entries);
+                        has_earlier_page = entries.is_none();
+                        let Some(entries) = entries else { continue };
+                        update.entries = entries;
+                    }
                     if was_failing {
                         info!(height = update.view.height, "following the ledger again");
                     }
                     backoff.reset();
-                    (wait_ms, head_indexes) = (POLL_WAIT_MS, Vec::new());
+                    (wait_ms, heads) = (POLL_WAIT_MS, None);
                     Input::LedgerUpdate(update)
                 }
                 Err(error) => {
@@ -140,7 +160,7 @@ impl Follower {
     async fn fetch_answer(
         &self,
         wait_ms: u64,
-        head_indexes: Vec<u64>,
+        head_indexes: Option<HeadIndexes>,
     ) -> Result<Option<UpdateAnswer>, LedgerError> {
         let unstored = self.find_unstored_view();
         let latest = unstored.as_ref().unwrap_or(&self.stored);
@@ -175,7 +195,9 @@ impl Follower {
         if is_current {
             return Ok(());
         }
-        let answer = self.fetch_answer(0, vec![0; view.accounts.len()]).await?;
+        let indexes =
+            HeadIndexes::from_view(view, |payer, index| if payer.is_light() { index } else { 0 });
+        let answer = self.fetch_answer(0, Some(indexes)).await?;
         let cut = answer.and_then(|UpdateAnswer { view, heads }| {
             Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
         });
@@ -208,7 +230,7 @@ impl Follower {
         let earlier = self.stored.signature.map(|_| &*self.stored.view);
         let signed_view = answer.view.expand(earlier).ok_or(LedgerError::InvalidSignature)?;
         let signature = signed_view.signature();
-        let view = signed_view.verify(membership).ok_or(LedgerError::InvalidSignature)?;
+        let view = signed_view.clone().verify(membership).ok_or(LedgerError::InvalidSignature)?;
         let (height, stored_height) = (view.height, self.stored.view.height);
         for ObservedView { view: earlier, .. } in
             self.find_unstored_view().iter().chain([&self.stored])
@@ -237,13 +259,14 @@ impl Follower {
                 heads.verify_entries(membership, &view).ok_or(LedgerError::InvalidSignature)?;
         }
         self.store_cut(&view).await?;
-        let (store, cut) = (self.store.clone(), self.cut.clone());
+        let (store, cut, base) = (self.store.clone(), self.cut.clone(), self.base_block.take());
         let write_files = move || {
             cut.iter().for_each(|cut| store.repair_cut(cut));
-            store.write_view(&answer.view)
+            store.write_view(&answer.view, &signed_view, base)
         };
         let result = spawn_blocking(write_files).await?;
-        result.with_context(|| format!("cannot store block {height} in data_directory"))?;
+        self.base_block =
+            result.with_context(|| format!("cannot store block {height} in data_directory"))?;
         self.stored = ObservedView { view: view.into(), signature: Some(signature) };
         Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries })
     }

@@ -9,18 +9,22 @@ use std::sync::Arc;
 use kupari_files::{PRIVATE_MODE, replace_file};
 use kupari_types::Membership;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{LedgerSigned, LedgerView, SignedCut, SignedView};
+use kupari_types::ledger::{BlockId, LedgerSigned, LedgerView, SignedCut, SignedView};
 
 use crate::Setup;
 
 /// Holds the latest [`SignedView::Whole`].
 const VIEW_FILE: &str = "ledger-view";
+/// Holds a [`SignedView::Changed`] relative to that view, which applies if its signature is valid.
+const CHANGES_FILE: &str = "ledger-changes";
+/// With more changed light accounts, the whole view is written again.
+const MAX_CHANGED_COUNT: usize = 1_024;
 /// Holds the latest [`SignedView::Unchanged`], which applies if its signature is valid.
 const STAMP_FILE: &str = "ledger-stamp";
 /// Holds a [`SignedCut`] from the end of the latest seal or later, and then its CRC-32.
 const CUT_FILE: &str = "ledger-cut";
 
-/// Three files in the data directory. The ledger's signature serves as their checksum.
+/// Four files in the data directory. The ledger's signature serves as their checksum.
 #[derive(Clone)]
 pub struct ViewStore {
     membership: Arc<Membership>,
@@ -45,8 +49,10 @@ impl ViewStore {
             Some((signed.clone().verify(&self.membership)?, signed))
         };
         let whole = read_file(VIEW_FILE, None)?;
-        let stamped = read_file(STAMP_FILE, Some(&whole.0));
-        stamped.into_iter().chain([whole]).max_by_key(|(view, _)| view.height)
+        Some([CHANGES_FILE, STAMP_FILE].into_iter().fold(whole, |earlier, name| {
+            let later = read_file(name, Some(&earlier.0));
+            later.filter(|(view, _)| view.height > earlier.0.height).unwrap_or(earlier)
+        }))
     }
 
     /// Returns the stored cut, if it is intact.
@@ -71,21 +77,34 @@ impl ViewStore {
         }
     }
 
-    /// Makes the verified `view` durable.
-    pub(super) fn write_view(&self, view: &SignedView) -> io::Result<()> {
+    /// Makes the verified `view` durable, which expands to `whole`. Takes and returns the block of the stored
+    /// whole view, if that is known.
+    pub(super) fn write_view(
+        &self,
+        view: &SignedView,
+        whole: &LedgerSigned<LedgerView>,
+        base: Option<BlockId>,
+    ) -> io::Result<Option<BlockId>> {
         // Created before a whole view is written, so that the sync of the directory covers it too.
         let mut stamp_file = (OpenOptions::new().write(true).create(true).truncate(false))
             .mode(PRIVATE_MODE)
             .open(self.directory.join(STAMP_FILE))?;
-        match view {
+        let write_file =
+            |name, view| replace_file(&self.directory.join(name), &encode(&view), PRIVATE_MODE);
+        let changed = base.filter(|_| matches!(view, SignedView::Changed(..)));
+        match (view, changed.map(|base| SignedView::create_changed(whole, base))) {
             // It has a fixed size within one sector, so overwriting it is atomic and takes one sync.
-            SignedView::Unchanged(..) => {
+            (SignedView::Unchanged(..), _) => {
                 stamp_file.write_all(&encode(view))?;
-                stamp_file.sync_data()
+                stamp_file.sync_data().map(|()| base)
             }
-            SignedView::Whole(_) => {
-                replace_file(&self.directory.join(VIEW_FILE), &encode(view), PRIVATE_MODE)
+            (_, Some(SignedView::Changed(changes, signature)))
+                if changes.count_accounts() <= MAX_CHANGED_COUNT =>
+            {
+                write_file(CHANGES_FILE, SignedView::Changed(changes, signature)).map(|()| base)
             }
+            _ => write_file(VIEW_FILE, SignedView::Whole(whole.clone().into()))
+                .map(|()| Some(whole.get_block_id())),
         }
     }
 }

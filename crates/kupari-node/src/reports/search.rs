@@ -191,7 +191,7 @@ impl Search {
         &mut self,
         reports: &Reports,
         listed_end: HistoryPosition,
-        settled_next_sequences: &[u64],
+        settled_next_sequences: &kupari_types::AccountMap<u64>,
     ) -> Result<ControlFlow<()>, ReportError> {
         if self.filter.list_classes().is_empty() {
             return Ok(Continue(()));
@@ -207,7 +207,7 @@ impl Search {
     fn scan_segments(
         &mut self,
         view: &IndexView,
-        settled_next_sequences: &[u64],
+        settled_next_sequences: &kupari_types::AccountMap<u64>,
     ) -> Result<ControlFlow<()>, ReportError> {
         let segments = view.segments.iter().map(AsRef::as_ref);
         let late_segments: Vec<&Segment> =
@@ -295,7 +295,7 @@ impl Search {
         entry: &HistoryEntry,
         offset: u64,
         superseded_payers: &[AccountId],
-        settled_next_sequences: &[u64],
+        settled_next_sequences: &kupari_types::AccountMap<u64>,
     ) -> ControlFlow<()> {
         let rows = list_rows(entry);
         self.budget.add_cost(rows.len());
@@ -307,9 +307,7 @@ impl Search {
             }
             if let PaymentStatus::Saved { sequence } = row.status
                 && header.is_some_and(|header| {
-                    settled_next_sequences
-                        .get(header.payer.index())
-                        .is_some_and(|&end| sequence < end)
+                    settled_next_sequences.get(header.payer).is_some_and(|&end| sequence < end)
                 })
             {
                 row.status = PaymentStatus::Settled { sequence, statement: None };

@@ -23,7 +23,7 @@ use kupari_client::api::{
 };
 use kupari_protocol::api::{Listing, Statement, StatementId};
 use kupari_types::ledger::{SettledAccount, SettledPair};
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, AccountMap, Membership};
 
 use super::{IndexView, ReportError};
 use crate::clock::to_timestamp;
@@ -176,10 +176,9 @@ impl Period {
 
     /// Succeeds unless `listing` shows that details of the period's own payments are on their way.
     pub fn check_complete(&self, listing: &Listing) -> Result<(), ReportError> {
-        for (counterparty, (opening, closing)) in
-            (0..).map(AccountId).zip(iter_pairs(&self.statement))
-        {
-            let get_total = |totals: &[u64]| totals.get(counterparty.index()).copied().unwrap_or(0);
+        for (counterparty, opening, closing) in iter_pairs(&self.statement) {
+            let get_total =
+                |totals: &AccountMap<u64>| totals.get(counterparty).copied().unwrap_or(0);
             if get_total(&listing.received_totals).max(opening.received) < closing.received
                 || get_total(&listing.sent_totals).max(opening.sent) < closing.sent
             {
@@ -228,9 +227,9 @@ impl Period {
 
         let remainders = self.write_payments(view, &mut writer)?;
         for (part_index, (summary, remainders)) in summaries.zip(remainders).enumerate() {
-            for (counterparty, amounts) in (0..).map(AccountId).zip(remainders) {
+            for (counterparty, amounts) in remainders.iter() {
                 for (direction, amount) in
-                    [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
+                    [Direction::Incoming, Direction::Outgoing].into_iter().zip(*amounts)
                 {
                     let kind = EntryKind::Undetailed;
                     writer.write_sum(part_index, kind, direction, counterparty, amount.into())?;
@@ -258,22 +257,24 @@ impl Period {
         &self,
         view: &IndexView,
         writer: &mut EntryWriter<'_, impl FnMut(usize, StatementEntry<'_>) -> io::Result<()>>,
-    ) -> io::Result<Vec<Vec<[u64; 2]>>> {
-        let compute_sums = |(opening, closing): (SettledPair, &SettledPair)| {
-            [
-                closing.received.saturating_sub(opening.received),
-                closing.sent.saturating_sub(opening.sent),
-            ]
+    ) -> io::Result<Vec<AccountMap<[u64; 2]>>> {
+        let compute_sums = |(counterparty, opening, closing): (_, SettledPair, &SettledPair)| {
+            (
+                counterparty,
+                [
+                    closing.received.saturating_sub(opening.received),
+                    closing.sent.saturating_sub(opening.sent),
+                ],
+            )
         };
-        let list_sums = |part| Vec::from_iter(iter_pairs(part).map(compute_sums));
+        let list_sums = |part| AccountMap::from_iter(iter_pairs(part).map(compute_sums));
         let mut remainders = Vec::from_iter(self.parts.iter().map(list_sums));
         self.scan_payments(view, |sequence, row| {
             let is_outgoing = row.direction == Direction::Outgoing;
             let payer = if is_outgoing { self.member } else { row.counterparty };
             let part_index = self.parts[..self.parts.len() - 1]
                 .partition_point(|part| part.get_sequences(payer).end <= sequence);
-            let remainder =
-                &mut remainders[part_index][row.counterparty.index()][usize::from(is_outgoing)];
+            let remainder = &mut remainders[part_index][row.counterparty][usize::from(is_outgoing)];
             *remainder = remainder
                 .checked_sub(row.amount)
                 .ok_or_else(|| io::Error::other("the history's payments exceed a settled total"))?;
@@ -298,10 +299,14 @@ impl Period {
     }
 }
 
-/// Iterates over the opening and closing totals with each counterparty, the ledger last.
-fn iter_pairs(statement: &Statement) -> impl Iterator<Item = (SettledPair, &SettledPair)> {
-    let opening_pairs = statement.opening.iter().flat_map(|opening| &opening.pairs).copied();
-    opening_pairs.chain(std::iter::repeat(SettledPair::default())).zip(&statement.closing.pairs)
+/// Iterates over each counterparty with its opening and closing totals.
+fn iter_pairs(
+    statement: &Statement,
+) -> impl Iterator<Item = (AccountId, SettledPair, &SettledPair)> {
+    statement.closing.pairs.iter().map(|(id, closing)| {
+        let opening = statement.opening.as_ref().and_then(|opening| opening.pairs.get(id));
+        (id, opening.copied().unwrap_or_default(), closing)
+    })
 }
 
 /// Keeps the running balance.
@@ -372,7 +377,7 @@ mod tests {
                     checkpoint_height: 0,
                 },
                 account: SettledAccount { deposited: 100, bond, rewarded, ..Default::default() },
-                pairs: Vec::new(),
+                pairs: Default::default(),
             });
         let bond = u128::from(bond);
         let expected_figures = [[bond, 0, bond, 7], [bond, bond, 0, 0], [0; 4]];

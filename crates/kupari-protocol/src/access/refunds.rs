@@ -117,6 +117,6 @@ fn read_original(
 fn may_arrive_later(step: &Step, payer: AccountId) -> bool {
     let state = step.state();
     state.recovery().is_some()
-        || step.membership.registry.contains(payer)
+        || step.membership.registry.is_valid_id(payer)
             && state.get_uncovered_amount(Incoming, payer) > 0
 }

@@ -49,7 +49,7 @@ impl TokenState {
     /// Returns the amount that counts toward the daily limit at the Unix time `now_ms`. That includes
     /// the forgotten payments that `state` has yet to recover.
     pub fn sum_usage(&self, state: &MemberState, now_ms: u64) -> u128 {
-        let payees = (0..).map(AccountId).take(state.chain.outgoing.len());
+        let payees = state.iter_payees();
         let forgotten_amounts = (payees.filter(|&payee| self.may_have_paid(payee)))
             .map(|payee| u128::from(state.get_uncovered_amount(Outgoing, payee)));
         let amounts = self.usage.range(get_first_interval(now_ms)..).map(|(_, &amount)| amount);

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, Batch, Digest, Epoch, Header, MemberSet, ShareLimits};
+use kupari_types::{AccountId, AccountSet, Batch, Digest, Epoch, Header, ShareLimits};
 
 use self::round::{BundleRound, Origin};
 use self::suspects::Suspects;
@@ -124,6 +124,10 @@ impl Aggregator {
             }
             _ => {}
         }
+        // The sender may have seen the block that opened this account.
+        if !step.membership.registry.is_payer(payer) {
+            return Ok(());
+        }
         if step.is_applied(&batch) {
             step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
@@ -195,7 +199,7 @@ impl Aggregator {
         round.handle_refusal(step, chain, from, objections)
     }
 
-    pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &MemberSet) {
+    pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &AccountSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
             round.note_objection(from, payers.iter());
         }
@@ -249,8 +253,11 @@ impl Aggregator {
         if is_blocked || step.is_backlogged() || step.loopback.iter().any(is_unsettled) {
             return Vec::new();
         }
-        let shared = self.take_shared_batches(step, chain, pacemaker, ranking);
-        let chains = [shared, self.take_solo_batches(step, chain, pacemaker)];
+        let mut shared = self.take_shared_batches(step, chain, pacemaker, ranking);
+        // Any number of light accounts may split their locks, which must not fail the members' bundle.
+        let light =
+            shared.split_off(shared.partition_point(|batch| !batch.header().payer.is_light()));
+        let chains = [shared, light, self.take_solo_batches(step, chain, pacemaker)];
         let bundles = chains.into_iter().filter(|batches| !batches.is_empty());
         let bundles = Vec::from_iter(bundles.map(|batches| Arc::new(Bundle { batches })));
         bundles.iter().for_each(|bundle| self.start_round(step, pacemaker, bundle.clone(), None));

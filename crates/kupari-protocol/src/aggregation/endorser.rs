@@ -5,7 +5,7 @@ mod held;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Certificate, Digest, FairShare, MemberSet, Usage};
+use kupari_types::{AccountId, AccountSet, Certificate, Digest, FairShare, Usage};
 
 use self::held::HeldBundle;
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
@@ -38,7 +38,7 @@ pub(crate) struct CertifiedBundle {
     pub aggregator: AccountId,
     pub bundle: Arc<Bundle>,
     /// The payers with a batch that was not applied before. Anybody can pad a bundle with the others.
-    pub new_payers: MemberSet,
+    pub new_payers: AccountSet,
     pub received_ms: u64,
     pub certificate: VerifiedCertificate,
     pub change: CutChange,

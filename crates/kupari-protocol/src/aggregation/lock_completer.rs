@@ -3,6 +3,8 @@
 //! A certificate may exist that only the payee has seen. Finishing the batch makes a second one,
 //! which lets everybody apply it, and brings conflicting locks together as evidence.
 
+use std::collections::BTreeMap;
+
 use kupari_types::AccountId;
 
 use super::aggregator::Aggregator;
@@ -18,6 +20,9 @@ const SELF_ATTEMPT_PERIOD: u32 = 4;
 /// Every third attempt submits only the first lock, and the others the whole chain.
 const FIRST_LOCK_PERIOD: u32 = 3;
 
+/// Any number of light accounts may leave locks that no attempt finishes.
+const MAX_LIGHT_ATTEMPTS_PER_SCAN: usize = 64;
+
 #[derive(Clone, Default)]
 struct LockTimer {
     index: u64,
@@ -28,12 +33,18 @@ struct LockTimer {
 pub(crate) struct LockCompleter {
     /// By payer.
     timers: Vec<LockTimer>,
+    /// By light account with a lock.
+    light_timers: BTreeMap<AccountId, LockTimer>,
     next_scan_ms: u64,
 }
 
 impl LockCompleter {
     pub fn new(member_count: usize) -> Self {
-        Self { timers: vec![LockTimer::default(); member_count], next_scan_ms: 0 }
+        Self {
+            timers: vec![LockTimer::default(); member_count],
+            light_timers: BTreeMap::new(),
+            next_scan_ms: 0,
+        }
     }
 
     pub fn advance(&mut self, step: &mut Step, ranking: &Ranking, aggregator: &mut Aggregator) {
@@ -42,14 +53,25 @@ impl LockCompleter {
         }
         self.next_scan_ms = step.schedule(step.tuning.finish_delay_ms / 2);
         let member_count = step.membership.registry.account_count();
-        for (payer, timer) in (0..).map(AccountId).zip(&mut self.timers) {
+        let light_payers = step.state().locked_light_payers();
+        self.light_timers.retain(|payer, _| light_payers.contains(payer));
+        light_payers.iter().for_each(|&payer| _ = self.light_timers.entry(payer).or_default());
+        let mut light_timers =
+            Vec::from_iter(self.light_timers.iter_mut().map(|(&payer, timer)| (payer, timer)));
+        light_timers.sort_by_key(|(_, timer)| timer.due_ms);
+        let mut light_attempt_count = 0;
+        for (payer, timer) in (0..).map(AccountId).zip(&mut self.timers).chain(light_timers) {
             let Some(lock) = step.state().get_lock(payer) else { continue };
-            let distance = (step.member.index() + member_count - payer.index()) % member_count;
+            let distance =
+                (step.member.index() + member_count - payer.index() % member_count) % member_count;
             let delay_ms = step.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;
             if timer.index != lock.header().index || !step.has_quorum_connected() {
                 let due_ms = step.now_ms() + delay_ms;
                 *timer = LockTimer { index: lock.header().index, attempt_count: 0, due_ms };
-            } else if timer.due_ms <= step.now_ms() {
+            } else if timer.due_ms <= step.now_ms()
+                && light_attempt_count < MAX_LIGHT_ATTEMPTS_PER_SCAN
+            {
+                light_attempt_count += usize::from(payer.is_light());
                 let rank = timer.attempt_count % SELF_ATTEMPT_PERIOD;
                 let ranked = ranking.iter_usable(step).nth(rank as usize);
                 let mut locks = step.state().get_locked_chain(payer).batches.clone();
@@ -61,6 +83,10 @@ impl LockCompleter {
                     Some(ranked) => locks
                         .into_iter()
                         .for_each(|lock| step.send(ranked, AggregationMessage::Submit(lock))),
+                    // Solo rounds are few, and members need them.
+                    None if payer.is_light() => locks
+                        .into_iter()
+                        .for_each(|lock| step.send(step.member, AggregationMessage::Submit(lock))),
                     None => aggregator.request_solo_round(step, locks),
                 }
                 let exponent = (timer.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);

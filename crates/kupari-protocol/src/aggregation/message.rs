@@ -6,10 +6,11 @@ pub(crate) mod relay;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::encoding::{decode_bounded_list, decode_member_list};
-use kupari_types::{AccountId, Batch, Certificate, Digest, Epoch, MemberSet};
+use kupari_types::encoding::decode_bounded_list;
+use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch};
 
 use self::relay::MAX_SHARD_COUNT;
+use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
 pub use crate::chain::pacemaker::ticks::TickReport;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced, Verification};
@@ -49,7 +50,7 @@ define_tagged_enum! {
             /// The root of the bundle.
             root: Digest,
             /// The batches that the sender cannot endorse.
-            #[borsh(deserialize_with = "decode_member_list")]
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_BUNDLE_BATCHES>")]
             objections: Vec<Objection>,
         } = 4,
         /// Certifies a bundle that the sender sent earlier.
@@ -109,14 +110,14 @@ define_tagged_enum! {
             /// The root of the bundle.
             root: Digest,
             /// The payers whose batches need a certificate, a block or funds that the sender lacks.
-            payers: MemberSet,
+            payers: AccountSet,
         } = 29,
         /// Asks for an endorsement of a bundle that the sender sent earlier, without some payers.
         Reduce {
             /// The root of the whole bundle.
             root: Digest,
             /// The omitted payers, in increasing order. With a proof, every aggregator excludes one.
-            #[borsh(deserialize_with = "decode_member_list")]
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_BUNDLE_BATCHES>")]
             omitted: Vec<Objection>,
         } = 50,
         /// Answers a payer's `Submit`, so that it can time its next batch.
@@ -191,11 +192,11 @@ impl MessageLimits for AggregationMessage {
             // One per sender, round and epoch. An invalid share costs a bisection, and bans its sender.
             Self::Endorse { .. } => (0, Paced),
             // One per sender and round. A checked signature excludes its payer, or bans the sender.
-            Self::Refuse { .. } => (list_bytes, Linear),
+            Self::Refuse { .. } => (LIST_ITEM_BYTES * MAX_BUNDLE_BATCHES, Linear),
             // Four per bundle are examined, each like a bundle. The others are dropped.
-            Self::Reduce { .. } => (list_bytes, Paced),
+            Self::Reduce { .. } => (LIST_ITEM_BYTES * MAX_BUNDLE_BATCHES, Paced),
             // One is kept per sender and round.
-            Self::Defer { .. } => (0, Linear),
+            Self::Defer { .. } => (6 * MAX_BUNDLE_BATCHES, Linear),
             // One answer per sender and bundle. A bundle is split into shards once.
             Self::FetchBundle(_) | Self::FetchShards { .. } => (0, Paced),
             // Ten signatures per second and sender are checked. A valid one counts as a `BundleNotice`.

@@ -7,7 +7,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, FairShare, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
+use kupari_types::ledger::{LIGHT_WINDOW, MAX_LIGHT_ROW_COUNT};
+use kupari_types::{
+    AccountId, Batch, FairShare, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, ShareLimits,
+};
 
 use super::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::chain::Chain;
@@ -20,8 +23,20 @@ use crate::step::Step;
 /// How long a batch waits for its ancestors, its funds or its block.
 const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 
+/// The bytes of light accounts' batches that are bundled, by the member that forwards them. The sum is the
+/// rate of about 15,000 small batches per second.
+const LIGHT_BYTE_LIMITS: ShareLimits = ShareLimits {
+    reserved_per_second: 2 << 20,
+    reserved_burst: 8 << 10,
+    spare_per_second: 3 << 20,
+};
+/// Beyond this many queued light payers, a member gets only its equal share of as many more.
+const MAX_LIGHT_PAYER_COUNT: usize = 8_192;
+
 struct Submission {
     batch: Arc<Batch>,
+    /// The member that has submitted it.
+    from: AccountId,
     received_ms: u64,
     /// Whether the batch is in a bundle that may still be certified. It stays as the parent of later ones.
     is_sent: bool,
@@ -33,6 +48,8 @@ struct ReadyChain {
     batches: Vec<Arc<Batch>>,
     /// When the first of its waiting submissions arrived.
     received_ms: u64,
+    /// The member that has submitted that one.
+    from: AccountId,
 }
 
 pub(crate) struct SubmissionQueue {
@@ -40,12 +57,17 @@ pub(crate) struct SubmissionQueue {
     chains: BTreeMap<AccountId, BTreeMap<u64, Submission>>,
     /// By payer.
     bundle_bytes: FairShare,
+    light_bytes: FairShare,
+    /// By member, the light payers that it has added to `chains`, as counted at the latest bundle and since.
+    light_payer_counts: Vec<usize>,
 }
 
 impl SubmissionQueue {
     pub fn new(member_count: usize) -> Self {
         let bundle_bytes = FairShare::new(BUNDLE_BYTE_LIMITS, member_count);
-        Self { chains: BTreeMap::new(), bundle_bytes }
+        let (light_bytes, light_payer_counts) =
+            (FairShare::new(LIGHT_BYTE_LIMITS, member_count), vec![0; member_count]);
+        Self { chains: BTreeMap::new(), bundle_bytes, light_bytes, light_payer_counts }
     }
 
     /// Returns whether no batch waits for a bundle.
@@ -84,7 +106,7 @@ impl SubmissionQueue {
         batch: Arc<Batch>,
     ) -> bool {
         let (payer, index) = (batch.header().payer, batch.header().index);
-        if self.contains(&batch) {
+        if self.contains(&batch) || payer.is_light() && !self.admit_light_batch(from, &batch) {
             return false;
         }
         let submissions = self.chains.entry(payer).or_default();
@@ -99,8 +121,10 @@ impl SubmissionQueue {
             }
             submissions.split_off(&index);
         }
-        submissions.insert(index, Submission { batch, received_ms: step.now_ms(), is_sent: false });
-        while submissions.len() > MAX_LOCKED_HEADERS
+        submissions
+            .insert(index, Submission { batch, from, received_ms: step.now_ms(), is_sent: false });
+        let window = if payer.is_light() { LIGHT_WINDOW } else { MAX_LOCKED_HEADERS };
+        while submissions.len() > window
             || submissions
                 .values()
                 .map(|queued| queued.batch.payments().iter().len())
@@ -112,8 +136,19 @@ impl SubmissionQueue {
         submissions.contains_key(&index)
     }
 
+    /// Returns whether the queue has room for `batch` of a light account, which `from` has forwarded.
+    fn admit_light_batch(&mut self, from: AccountId, batch: &Batch) -> bool {
+        let is_new = !self.chains.contains_key(&batch.header().payer);
+        let share = MAX_LIGHT_PAYER_COUNT / self.light_payer_counts.len();
+        let count = &mut self.light_payer_counts[from.index()];
+        let has_room = !is_new || self.chains.len() < MAX_LIGHT_PAYER_COUNT || *count < share;
+        let is_admitted = has_room && batch.payments().iter().len() <= MAX_LIGHT_ROW_COUNT;
+        *count += usize::from(is_new && is_admitted);
+        is_admitted
+    }
+
     /// Takes the endorsable batches of the payers that have waited longest, as far as they fit a bundle
-    /// and their payers' allowances.
+    /// and their payers' allowances. Members go first, and light accounts use that of the member that forwarded them.
     pub fn take_batches(
         &mut self,
         step: &Step,
@@ -121,14 +156,18 @@ impl SubmissionQueue {
         is_excluded: impl Fn(AccountId) -> bool,
     ) -> Vec<Arc<Batch>> {
         let mut ready = self.list_ready_chains(step, chain, is_excluded);
-        ready.sort_by_key(|ready| ready.received_ms);
+        ready.sort_by_key(|ready| (ready.batches[0].header().payer.is_light(), ready.received_ms));
         let (mut taken, mut byte_count) = (Vec::new(), 0);
-        for ReadyChain { batches, .. } in ready {
+        for ReadyChain { batches, from, .. } in ready {
             for batch in batches {
                 let (payer, batch_bytes) = (batch.header().payer, batch.estimate_size());
+                let (allowances, owner) = match payer.is_light() {
+                    true => (&mut self.light_bytes, from),
+                    false => (&mut self.bundle_bytes, payer),
+                };
                 if taken.len() == MAX_BUNDLE_BATCHES
                     || byte_count + batch_bytes > MAX_BUNDLE_BYTES
-                    || !self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64)
+                    || !allowances.try_acquire(step.now_ms(), owner, batch_bytes as u64)
                 {
                     break;
                 }
@@ -149,6 +188,7 @@ impl SubmissionQueue {
         is_excluded: impl Fn(AccountId) -> bool,
     ) -> Vec<ReadyChain> {
         let mut ready = Vec::new();
+        self.light_payer_counts.fill(0);
         self.chains.retain(|&payer, submissions| {
             submissions.retain(|_, queued| !step.is_applied(&queued.batch));
             if is_excluded(payer) {
@@ -158,6 +198,9 @@ impl SubmissionQueue {
             } else if submissions.values().any(|queued| !queued.is_sent) {
                 ready.extend(find_ready_chain(step, chain, payer, submissions));
             }
+            if let Some(first) = submissions.values().next().filter(|_| payer.is_light()) {
+                self.light_payer_counts[first.from.index()] += 1;
+            }
             !submissions.is_empty()
         });
         ready
@@ -166,9 +209,15 @@ impl SubmissionQueue {
     /// Notes that `batches` are in a bundle, so that later bundles do not repeat them.
     fn mark_sent(&mut self, step: &Step, batches: &[Arc<Batch>]) {
         for batch in batches {
-            let sent =
-                Submission { batch: batch.clone(), received_ms: step.now_ms(), is_sent: true };
-            self.chains.entry(batch.header().payer).or_default().insert(batch.header().index, sent);
+            let submissions = self.chains.entry(batch.header().payer).or_default();
+            let from = submissions.values().next().map_or(step.member, |first| first.from);
+            let sent = Submission {
+                batch: batch.clone(),
+                from,
+                received_ms: step.now_ms(),
+                is_sent: true,
+            };
+            submissions.insert(batch.header().index, sent);
         }
     }
 
@@ -221,12 +270,13 @@ fn find_ready_chain(
             || may_become_valid && step.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS
     });
     let mut waiting = submissions.range(..end_index).filter(|(_, queued)| !queued.is_sent);
-    let received_ms = waiting.clone().map(|(_, queued)| queued.received_ms).min()?;
+    let (received_ms, from) =
+        waiting.clone().map(|(_, queued)| (queued.received_ms, queued.from)).min()?;
     let (&last_index, _) = waiting.next_back()?;
     let is_sent = |batch: &Arc<Batch>| {
         submissions.get(&batch.header().index).is_some_and(|queued| queued.is_sent)
     };
     batches.truncate((last_index + 1 - first_index) as usize);
     batches.drain(..batches.iter().take_while(|batch| is_sent(batch)).count());
-    Some(ReadyChain { batches, received_ms })
+    Some(ReadyChain { batches, received_ms, from })
 }

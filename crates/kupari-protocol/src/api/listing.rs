@@ -26,7 +26,7 @@ pub struct Listing {
     /// The end of the history.
     pub history_end: HistoryPosition,
     /// For each payer, the sequence number below which its payments are settled.
-    pub settled_next_sequences: Vec<u64>,
+    pub settled_next_sequences: kupari_types::AccountMap<u64>,
     /// The history has the statement of every settlement up to this Unix time.
     pub settled_time_ms: u64,
     /// The same as a number.
@@ -35,9 +35,9 @@ pub struct Listing {
     pub settlement_count: u64,
     /// For each payer, the sum that the history has recorded or given up on. `u64::MAX` if the payer
     /// has been silent for so long that a statement no longer waits for it.
-    pub received_totals: Vec<u64>,
+    pub received_totals: kupari_types::AccountMap<u64>,
     /// The same for each payee, the ledger last.
-    pub sent_totals: Vec<u64>,
+    pub sent_totals: kupari_types::AccountMap<u64>,
     /// The payees of the saved payments that the history may lack since a rollback, each with whether
     /// an operator has reconciled them.
     pub unrecovered_payees: Vec<(AccountId, bool)>,

@@ -241,7 +241,7 @@ impl PaymentRequest {
             Err(PaymentError::InvalidId)
         } else if let Some((field, max_chars)) = self.remittance.find_long_text() {
             Err(PaymentError::TextTooLong { field: field.to_owned(), max_chars: max_chars as u32 })
-        } else if self.payee == payer || self.payee.index() >= membership.registry.payee_count() {
+        } else if self.payee == payer || !membership.registry.is_payee(self.payee) {
             Err(PaymentError::InvalidPayee)
         } else if self.amount == 0 {
             Err(PaymentError::InvalidAmount)

@@ -38,7 +38,8 @@ impl Statement {
 
     /// Returns a copy without [`Settlement::pairs`].
     pub(crate) fn strip_pairs(&self) -> Self {
-        let strip = |settlement: &Settlement| Settlement { pairs: Vec::new(), ..*settlement };
+        let strip =
+            |settlement: &Settlement| Settlement { pairs: Default::default(), ..*settlement };
         Self {
             member: self.member,
             opening: self.opening.as_ref().map(strip),

@@ -37,10 +37,9 @@ impl HeightQuery {
         let state = step.state();
         self.ledger_height.filter(|&height| {
             state.ledger().height <= height
-                && step
-                    .membership
-                    .registry
-                    .accounts()
+                && state
+                    .cut()
+                    .iter_payers()
                     .all(|payer| state.cut().get_block_height(payer) <= height)
         })
     }

@@ -163,7 +163,7 @@ pub(crate) fn check_page(
     headers: &[SignedHeader],
 ) -> Result<(), InvalidData> {
     let is_valid = headers.len() <= get_page_limit(membership)
-        && headers.iter().all(|signed| membership.registry.contains(signed.header.payer));
+        && headers.iter().all(|signed| membership.registry.is_valid_id(signed.header.payer));
     is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
 }
 

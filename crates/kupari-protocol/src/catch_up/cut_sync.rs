@@ -4,14 +4,17 @@
 //! do so, because a view is a thousand times as large as the ledger's usual answer.
 
 mod early_bundles;
+mod light_gossip;
 mod requests;
 
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::SignedView;
 use kupari_types::{AccountId, MemberSet};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::early_bundles::EarlyBundle;
 use self::early_bundles::EarlyBundles;
+use self::light_gossip::LightGossip;
 use self::requests::RequestScheduler;
 use crate::aggregation::topology::Topology;
 use crate::chain::Chain;
@@ -26,6 +29,8 @@ use crate::step::invalid::InvalidData;
 
 /// The largest answer to a request with [`CutScope::Small`].
 const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
+/// An answer ends with the payer that exceeds this size, and omits a larger view.
+pub(super) const MAX_PAGE_BYTES: usize = 6 << 20;
 /// The most batches in an answer. Further payers get an entry.
 pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 /// How long the verification of an answer holds back the next request.
@@ -40,6 +45,7 @@ pub(crate) struct CutSync {
     /// The heads at the previous gossip. A peer that lacks one of these has really missed it,
     /// rather than having it in transit.
     aged_heads: Vec<(AccountId, u64)>,
+    light_gossip: LightGossip,
     next_gossip_ms: u64,
     verifying_until_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
@@ -98,10 +104,12 @@ impl CutSync {
         pacemaker.set_overloaded(is_overloaded, self.requests.get_update_duration_ms());
         if step.poll_deadline(self.next_gossip_ms) {
             self.next_gossip_ms = step.schedule(step.tuning.gossip_ms);
+            let light_heads = self.light_gossip.select_heads(step, chain);
             let cut = step.state().cut();
             let heads =
                 step.membership.registry.accounts().map(|payer| (payer, cut.get_index(payer)));
-            let aged_heads = std::mem::replace(&mut self.aged_heads, heads.collect());
+            let aged_heads =
+                std::mem::replace(&mut self.aged_heads, heads.chain(light_heads).collect());
             let peer = step.list_reachable_peers().choose(&mut step.rng).copied();
             if let Some(peer) = peer.filter(|_| chain.get_voter(step).is_view_stale()) {
                 chain.fetch_queue.push(peer, FetchReason::Unknown);
@@ -121,7 +129,8 @@ impl CutSync {
         chain.fetch_queue = claims;
         if let Some((peer, scope)) = request {
             tracing::debug!(peer = peer.0, ?scope, "asking for a cut");
-            let indexes = list_head_indexes(step);
+            let mut indexes = list_head_indexes(step);
+            indexes.raise_indexes(chain.pages.iter_indexes());
             let needs_view = chain.fetch_queue.is_view_requested(now_ms)
                 || step.state().recovery() == Some(Recovery::Locks)
                 || chain.get_voter(step).is_view_stale();
@@ -132,34 +141,56 @@ impl CutSync {
 }
 
 /// Returns everything by which the cut is ahead of the checked `request`. The asker's cut merged with
-/// this one is solvent, so it can apply the answer whole.
+/// this one is solvent, so it can apply the answer whole, once it has every [page](crate::chain::pages).
 pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) -> CutUpdate {
     let (cut, mut update) = (step.state().cut(), CutUpdate::default());
-    for payer in step.membership.registry.accounts() {
-        let index = request.indexes[payer.index()];
-        let missing_count = cut.get_index(payer).saturating_sub(index);
-        if missing_count == 0 {
-            continue;
+    let mut payers = Vec::from_iter(request.indexes.iter_payers_ahead(cut));
+    // Under load the first payers change again between two pages, so each page starts elsewhere.
+    if payers.last().is_some_and(|payer| payer.is_light()) {
+        let start = step.now_ms().wrapping_mul(0x9E37_79B9) as usize % payers.len();
+        payers.rotate_left(start);
+    }
+    let mut byte_count = 0;
+    for payer in payers {
+        if request.scope == CutScope::Small && byte_count > MAX_SMALL_UPDATE_BYTES {
+            return CutUpdate::default();
+        } else if byte_count > MAX_PAGE_BYTES {
+            break;
         }
+        let index = request.indexes.get(payer);
+        let missing_count = cut.get_index(payer) - index;
         let iter_retained = || chain.recent.iter_from(payer, index + 1);
-        let is_entry_smaller = || {
+        let count_batch_bytes = || -> usize {
             let sizes = iter_retained()
                 .map(|applied| get_encoded_size(&(&applied.head, applied.batch.payments())));
-            get_encoded_size(&cut.get_entry(payer)) < sizes.sum()
+            sizes.sum()
         };
+        let count_entry_bytes = || get_encoded_size(&cut.get_entry(payer));
         if iter_retained().len() as u64 != missing_count
             || update.batches.len() + iter_retained().len() > MAX_UPDATE_BATCHES
-            || request.scope == CutScope::Compact && is_entry_smaller()
+            || request.scope == CutScope::Compact && count_entry_bytes() < count_batch_bytes()
+            || count_batch_bytes() > MAX_PAGE_BYTES / 2
         {
+            byte_count += count_entry_bytes();
             update.entries.extend(cut.get_entry(payer));
         } else {
             let batches = iter_retained()
                 .map(|applied| (applied.head.clone(), applied.batch.payments().clone()));
+            byte_count += count_batch_bytes();
             update.batches.extend(batches);
         }
     }
-    if request.view_height.is_some_and(|height| height < step.state().ledger().height) {
-        update.view = step.state().get_observed_view().to_signed().map(Box::new);
+    update.entries.sort_by_key(|entry| entry.payer());
+    update.batches.sort_by_key(|(head, _)| head.header().payer);
+    let view = step.state().ledger();
+    if let Some(height) = request.view_height.filter(|&height| height < view.height)
+        && let Some(signed) = step.state().get_observed_view().to_signed()
+    {
+        let signed = match view.light.count() {
+            0 => SignedView::Whole(signed.into()),
+            _ => SignedView::create_changed(&signed, view.lineage.get_block_id(height)),
+        };
+        update.view = Some(signed).filter(|signed| get_encoded_size(signed) <= MAX_PAGE_BYTES);
     }
     let is_too_large =
         request.scope == CutScope::Small && get_encoded_size(&update) > MAX_SMALL_UPDATE_BYTES;

@@ -1,7 +1,7 @@
 //! Passes each [`CatchUpMessage`] to the role that it concerns.
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, Head, SignedHeader};
+use kupari_types::{AccountId, Head, HeadIndexes, SignedHeader};
 
 use super::CatchUp;
 use super::message::CatchUpMessage;
@@ -18,7 +18,7 @@ pub(crate) enum CatchUpJob {
     AnswerCutRequest(CutRequest),
     ApplyUpdate(CutUpdate),
     ContinueUpdate(PendingUpdate),
-    AnswerLockQuery { nonce: u64, indexes: Vec<u64>, failure_end: FailurePosition },
+    AnswerLockQuery { nonce: u64, indexes: HeadIndexes, failure_end: FailurePosition },
     ApplyLockReport(LockReport),
     Audit(Arc<Vec<SignedHeader>>),
     AuditHead(Arc<Head>),
@@ -34,7 +34,7 @@ impl CatchUp {
     ) -> Result<Option<CatchUpJob>, InvalidData> {
         match message {
             CatchUpMessage::CutRequest(request) => {
-                check_member_list(step, &request.indexes)?;
+                check_member_list(step, request.indexes.members())?;
                 return Ok(Some(CatchUpJob::AnswerCutRequest(request)));
             }
             CatchUpMessage::CutReply(update) => {
@@ -45,7 +45,7 @@ impl CatchUp {
                 }
             }
             CatchUpMessage::LockQuery { nonce, indexes, failure_end } => {
-                check_member_list(step, &indexes)?;
+                check_member_list(step, indexes.members())?;
                 return Ok(Some(CatchUpJob::AnswerLockQuery { nonce, indexes, failure_end }));
             }
             CatchUpMessage::LockReport(report) if self.lock_recovery.is_some() => {

@@ -5,12 +5,13 @@ pub(crate) mod recovery;
 
 use std::sync::Arc;
 
-use kupari_types::{Head, SignedHeader};
+use kupari_types::{Head, HeadIndexes, SignedHeader};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Paced, Verification};
 use crate::formats::limits::{
-    Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, WINDOW_BYTES, WINDOW_HEADER_BYTES,
+    Bound, LIFETIME_MS, LIGHT_LIST_BYTES, LIST_ITEM_BYTES, MessageLimits, WINDOW_BYTES,
+    WINDOW_HEADER_BYTES,
 };
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::message::FAILURE_LOG_BYTES;
@@ -29,8 +30,8 @@ define_tagged_enum! {
         LockQuery {
             /// Tells this recovery from earlier ones.
             nonce: u64,
-            /// The index of each payer's head in the sender's cut, in member order.
-            indexes: Vec<u64>,
+            /// The index of each payer's head in the sender's cut.
+            indexes: HeadIndexes,
             /// The end of the sender's log of failed ids.
             failure_end: FailurePosition,
         } = 10,
@@ -60,11 +61,14 @@ impl MessageLimits for CatchUpMessage {
         let list_bytes = LIST_ITEM_BYTES * member_count;
         let (variable_bytes, work) = match self {
             // One job of each type per sender, which waits for the sender's share of answer bytes.
-            Self::CutRequest(_) | Self::LockQuery { .. } | Self::Audit(_) => (list_bytes, Paced),
+            Self::CutRequest(_) | Self::LockQuery { .. } => (list_bytes + LIGHT_LIST_BYTES, Paced),
+            Self::Audit(_) => (list_bytes, Paced),
             // Dropped unless asked for. Each header is checked once, and the sender pays for unusable ones.
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
             // Dropped unless asked for. One window of signatures is checked per sender and recovery.
-            Self::LockReport(_) => (WINDOW_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
+            Self::LockReport(_) => {
+                (WINDOW_BYTES + FAILURE_LOG_BYTES + list_bytes + LIGHT_LIST_BYTES, Paced)
+            }
             // One window of jobs per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
             Self::AuditHead(_) => (WINDOW_HEADER_BYTES, Paced),
         };

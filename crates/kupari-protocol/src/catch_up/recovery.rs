@@ -26,7 +26,7 @@ pub(super) mod unfunded;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, MemberSet};
+use kupari_types::{AccountId, Batch, HeadIndexes, MemberSet};
 use rand::RngExt;
 
 use self::own_batches::{OwnBatches, record_forgotten_range};
@@ -247,17 +247,17 @@ pub(crate) fn create_lock_report(
     step: &Step,
     peer: AccountId,
     nonce: u64,
-    indexes: &[u64],
+    indexes: &HeadIndexes,
     failure_end: FailurePosition,
 ) -> LockReport {
     let state = step.state();
     let heads =
-        step.membership.registry.accounts().map(|payer| (payer, state.cut().get_index(payer)));
+        indexes.iter_payers_ahead(state.cut()).map(|payer| (payer, state.cut().get_index(payer)));
     let locks = state.get_locked_chain(peer).batches.iter();
     LockReport {
         nonce,
-        later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
-        locks: locks.filter(|lock| lock.header().index > indexes[peer.index()]).cloned().collect(),
+        later_heads: heads.collect(),
+        locks: locks.filter(|lock| lock.header().index > indexes.get(peer)).cloned().collect(),
         failed_ids: find_copy_for_recovery(step, peer, failure_end).map(Box::new),
     }
 }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::vec;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::LedgerUpdate;
+use kupari_types::ledger::{LedgerUpdate, SignedView};
 use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
-use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
+use crate::catch_up::cut_sync::{MAX_PAGE_BYTES, MAX_UPDATE_BATCHES};
 use crate::catch_up::recovery::unfunded::note_unfunded_heads;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
+use crate::chain::fetch_queue::FetchReason;
 use crate::chain::verified::{Verified, verify_entry, verify_header};
 use crate::message::CutUpdate;
 use crate::step::Step;
@@ -21,6 +22,8 @@ use crate::step::invalid::{InvalidData, check_payer_order};
 use crate::step::peers::{BATCH_COST_US, PAIRING_COST_US};
 
 const PAIRINGS_PER_STEP: u64 = 8;
+/// Each head has its payer's signature, also if it shares its certificate.
+const HEADS_PER_STEP: usize = 512;
 
 pub(crate) struct PendingUpdate {
     unverified_entries: vec::IntoIter<CutEntry>,
@@ -29,6 +32,8 @@ pub(crate) struct PendingUpdate {
     batches: Vec<(Verified<Arc<Head>>, PaymentList)>,
     /// The sender's verified view, without entries.
     ledger_update: Option<LedgerUpdate>,
+    /// Whether the sender may have further payers.
+    is_partial: bool,
     pairing_count: u64,
     pub byte_count: usize,
 }
@@ -41,21 +46,27 @@ impl PendingUpdate {
             update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));
         if positions.len() > MAX_UPDATE_BATCHES
             || !positions.clone().is_sorted_by(|left, right| left < right)
-            || !positions.all(|(payer, _)| step.membership.registry.contains(payer))
+            || !positions.all(|(payer, _)| step.membership.registry.is_valid_id(payer))
         {
             return Err(InvalidData(
                 "update with too many batches, or not in order of payer and index",
             ));
         }
         let byte_count = get_encoded_size(&update);
-        let ledger_update = update.view.map(|signed| {
+        let ledger_update = update.view.as_ref().and_then(|signed| {
+            let signed = signed.expand(Some(step.state().ledger()))?;
             let signature = signed.signature();
-            let view = signed.verify(&step.membership).ok_or(InvalidData("invalid ledger view"))?;
-            Ok(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
+            let view = signed.verify(&step.membership)?;
+            Some(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
         });
+        // Changes do not fit if the member has observed a later block since, or one of another chain.
+        if ledger_update.is_none() && matches!(update.view, Some(SignedView::Whole(_))) {
+            return Err(InvalidData("invalid ledger view"));
+        }
         Ok(Self {
             byte_count,
-            ledger_update: ledger_update.transpose()?,
+            ledger_update,
+            is_partial: get_encoded_size(&(&update.entries, &update.batches)) > MAX_PAGE_BYTES,
             unverified_entries: update.entries.into_iter(),
             unverified_batches: update.batches.into_iter(),
             entries: Vec::new(),
@@ -76,7 +87,10 @@ impl PendingUpdate {
             chain.verifier.update_membership(&step.membership.with_roster(roster));
         }
         let (first_count, mut has_more) = (chain.verifier.pairing_count(), true);
-        while has_more && chain.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
+        for _ in 0..HEADS_PER_STEP {
+            if !has_more || chain.verifier.pairing_count() >= first_count + PAIRINGS_PER_STEP {
+                break;
+            }
             has_more = self.verify_next_head(step, chain)?;
         }
         self.pairing_count += chain.verifier.pairing_count() - first_count;
@@ -87,7 +101,14 @@ impl PendingUpdate {
         let heads: Vec<_> =
             entry_heads.chain(self.batches.iter().map(|(head, _)| Arc::clone(head))).collect();
         let sender_height = self.ledger_update.as_ref().map_or(0, |update| update.view.height);
-        let change = apply_with_view(step, chain, self.entries, self.batches, self.ledger_update)?;
+        let (cut_version, has_new_entry) =
+            (step.cut_version(), self.entries.iter().any(|it| chain.pages.is_new(it)));
+        let entries = chain.pages.add_page(step.state().cut(), self.entries, self.is_partial);
+        let change = apply_with_view(step, chain, entries, self.batches, self.ledger_update)?;
+        if self.is_partial && (has_new_entry || step.cut_version() != cut_version) {
+            chain.fetch_queue.push(peer, FetchReason::Unknown);
+            return Ok(Break(change));
+        }
         if sender_height <= step.state().ledger().height {
             note_unfunded_heads(step, chain, peer, &heads);
         }
@@ -110,12 +131,13 @@ impl PendingUpdate {
         let sender_epoch =
             self.ledger_update.as_ref().map_or(0, |it| it.view.governance.roster.epoch());
         let mut is_verifiable = |head: &Head| {
-            let is_epoch_known =
-                head.certified.certificate.epoch <= step.membership.epoch().max(sender_epoch);
-            if !is_epoch_known {
+            let are_keys_known = head.certified.certificate.epoch
+                <= step.membership.epoch().max(sender_epoch)
+                && step.membership.registry.is_payer(head.header().payer);
+            if !are_keys_known {
                 chain.fetch_queue.request_view(step.now_ms());
             }
-            is_epoch_known && is_unknown(step, head)
+            are_keys_known && is_unknown(step, head)
         };
         if let Some(entry) = self.unverified_entries.find(|entry| is_verifiable(&entry.head)) {
             self.entries.push(verify_entry(&mut chain.verifier, &step.membership, entry)?);
@@ -182,7 +204,9 @@ mod tests {
                 LedgerView { height: 1, ..LedgerView::from_genesis(&network.membership) };
             let account = &mut view.accounts[PEER.index()];
             (account.deposited, account.accepted_index) = (19, accepted_index);
-            let view = Some(LedgerSigned::sign(&network.membership, signer.as_ref(), view).into());
+            let view = Some(SignedView::Whole(
+                LedgerSigned::sign(&network.membership, signer.as_ref(), view).into(),
+            ));
             let update = CutUpdate { view, ..create_update(&network) };
             let outcome = PendingUpdate::new(&step, update).ok().map(|mut update| {
                 while let Continue(rest) = update.advance(&mut step, chain, PEER).unwrap() {

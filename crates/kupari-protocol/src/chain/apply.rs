@@ -4,12 +4,12 @@
 //! signed view. That is as good as a delayed answer of the ledger. As in `ledger_cut`, the member observes
 //! it only together with a cut that covers its accepted one, and `view_age` does not date it by its arrival.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, LedgerUpdate, LedgerView};
 use kupari_types::{
-    AccountId, Batch, Certificate, Cut, CutEntry, Head, Header, MemberSet, MerkleTree, PaymentList,
+    AccountId, Batch, Certificate, Cut, CutEntry, Head, Header, MerkleTree, PaymentList,
 };
 
 use super::ancestors::{add_locked_batches, list_locked_ancestors};
@@ -144,6 +144,11 @@ fn apply_heads(
 ) -> Result<CutChange, InvalidData> {
     // A batch that the ledger has executed enters the cut only through its seal.
     batches.retain(|(_, head)| is_unknown(step, head) && !head.is_from_ledger());
+    let (registry, batch_count) = (&step.membership.registry, batches.len());
+    batches.retain(|(batch, _)| registry.is_payer(batch.header().payer));
+    if batches.len() < batch_count {
+        chain.fetch_queue.request_view(step.now_ms());
+    }
     // A certificate does not cover the payer's signature, which a checkpoint needs.
     let is_locked = |batch: &Batch| {
         let locks = &step.state().get_locked_chain(batch.header().payer).batches;
@@ -164,9 +169,10 @@ fn apply_heads(
         ledger_update.filter(|update| is_later_view(step, &update.view)).and_then(|update| {
             let selection =
                 select_solvent(step, chain, &update.view, entries.clone(), batches.clone())?;
-            let is_covered = step.membership.registry.accounts().all(|payer| {
-                update.view.get_account(payer).accepted_index <= selection.cut.get_index(payer)
-            });
+            let is_covered = (update
+                .view
+                .iter_changed_accounts(step.state().ledger().get_block_id()))
+            .all(|(payer, account)| account.accepted_index <= selection.cut.get_index(payer));
             is_covered.then_some((selection, update))
         });
     let (selection, ledger_update) = with_view.unzip();
@@ -291,8 +297,8 @@ pub(super) fn record_advance(
     let mut applied =
         Vec::from_iter(executed_locks.map(|(batch, head)| AppliedBatch { batch, head }));
     let batch_payers = batches.iter().map(|(batch, _)| batch.header().payer);
-    let payers = MemberSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
-    let locks = payers.iter().flat_map(|payer| &step.state().get_locked_chain(payer).batches);
+    let payers = BTreeSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
+    let locks = payers.iter().flat_map(|&payer| &step.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
     keep_replaced_heads(step, &entries);
     let own_entry = entries.iter().find(|entry| entry.payer() == step.member);

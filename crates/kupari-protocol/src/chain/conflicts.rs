@@ -4,7 +4,7 @@
 //! index would abort a round of every aggregator in turn, so each member remembers the conflicting headers that
 //! it sees in any role, and excludes the payer from its bundles. Such a payer collects its own quorum.
 
-use kupari_types::{AccountId, Header};
+use kupari_types::{AccountId, AccountMap, Header};
 
 /// An honest payer has a conflicting header only after a recovery. Two within this time make its next batches
 /// suspect too, for the same time.
@@ -19,22 +19,22 @@ struct Conflict {
 
 pub(crate) struct Conflicts {
     /// By payer, the latest.
-    conflicts: Vec<Conflict>,
+    conflicts: AccountMap<Conflict>,
 }
 
 impl Conflicts {
     pub fn new(member_count: usize) -> Self {
-        Self { conflicts: vec![Conflict::default(); member_count] }
+        Self { conflicts: vec![Conflict::default(); member_count].into() }
     }
 
     /// Returns whether a header that conflicts with `header` would be later than the recorded one.
     pub fn is_new(&self, header: &Header) -> bool {
-        header.index > self.conflicts[header.payer.index()].index
+        header.index > self.conflicts[header.payer].index
     }
 
     /// Records that the payer of `header` has signed another header at its index.
     pub fn insert(&mut self, header: &Header, now_ms: u64) {
-        let conflicting = &mut self.conflicts[header.payer.index()];
+        let conflicting = &mut self.conflicts[header.payer];
         let is_repeated = now_ms < conflicting.expires_ms;
         *conflicting =
             Conflict { index: header.index, expires_ms: now_ms + REPEAT_WINDOW_MS, is_repeated };
@@ -43,7 +43,7 @@ impl Conflicts {
     /// Returns whether other members are likely to hold a lock that conflicts with the next batches of
     /// `payer`, whose head has `head_index`.
     pub fn is_suspect(&self, payer: AccountId, head_index: u64, now_ms: u64) -> bool {
-        let conflicting = &self.conflicts[payer.index()];
+        let conflicting = &self.conflicts[payer];
         head_index < conflicting.index || conflicting.is_repeated && now_ms < conflicting.expires_ms
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kupari_types::{AccountId, Batch, Cut};
+use kupari_types::{AccountId, Batch, Cut, HeadIndexes};
 
 use super::Chain;
 use crate::step::Step;
@@ -14,7 +14,7 @@ const VIEW_REQUEST_DURATION_MS: u64 = 5_000;
 
 /// The reason to ask a peer. The peer is not asked if the reason has lapsed by its turn.
 pub(crate) enum FetchReason {
-    /// The peer has heads at these indexes. Every payer is a member.
+    /// The peer has heads at these indexes. Every payer has a valid id.
     Heads(Vec<(AccountId, u64)>),
     /// The peer has something that it did not name.
     Unknown,
@@ -95,7 +95,7 @@ pub(crate) fn note_deferred_batch(step: &mut Step, chain: &mut Chain, batch: &Ba
     }
 }
 
-/// Returns the index of each payer's head, in member order.
-pub(crate) fn list_head_indexes(step: &Step) -> Vec<u64> {
-    step.membership.registry.accounts().map(|payer| step.state().cut().get_index(payer)).collect()
+/// Returns the index of each payer's head.
+pub(crate) fn list_head_indexes(step: &Step) -> HeadIndexes {
+    HeadIndexes::from_cut(step.state().cut())
 }

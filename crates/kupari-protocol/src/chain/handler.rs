@@ -62,7 +62,7 @@ fn handle_certified(
     certified: CertifiedHeader,
 ) -> Result<CutChange, InvalidData> {
     let (payer, index) = (certified.header.payer, certified.header.index);
-    if !step.membership.registry.contains(payer) {
+    if !step.membership.registry.is_valid_id(payer) {
         return Err(InvalidData("header of an unknown payer"));
     }
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());

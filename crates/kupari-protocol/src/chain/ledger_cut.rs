@@ -51,7 +51,10 @@ pub(super) fn observe_view(
     let cut = step.state().cut();
     let is_ahead = |payer: AccountId| view.get_account(payer).accepted_index > cut.get_index(payer);
     let entries: Vec<_> = entries.iter().filter(|entry| is_ahead(entry.payer())).cloned().collect();
-    if entries.len() < step.membership.registry.accounts().filter(|&payer| is_ahead(payer)).count()
+    let has_entry = |payer| entries.binary_search_by_key(&payer, CutEntry::payer).is_ok();
+    if !view
+        .iter_changed_accounts(observed.get_block_id())
+        .all(|(it, _)| !is_ahead(it) || has_entry(it))
     {
         return step.effects.push(Effect::FetchLedgerHeads(list_head_indexes(step)));
     }
@@ -60,6 +63,9 @@ pub(super) fn observe_view(
     }
     step.record_lazily(match view.has_same_state(&observed) {
         true => ChainRecord::ObserveUnchangedView(view.get_stamp()),
+        false if observed.light.count() > 0 => {
+            ChainRecord::ObserveViewChanges(view.create_changes(observed.get_block_id()).into())
+        }
         false => ChainRecord::ObserveView(view.clone()),
     });
     step.record_lazily(ChainRecord::SetViewSignature(*signature));

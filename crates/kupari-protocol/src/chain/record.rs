@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::Digest;
 use kupari_types::crypto::Signature;
-use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView};
+use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, ViewChanges};
 use kupari_types::{
     AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, RemittanceProof,
     SignedHeader,
@@ -54,6 +54,8 @@ define_tagged_enum! {
         ObserveView(Arc<LedgerView>) = 25,
         /// An `ObserveView` of a view that differs from the observed one only in its stamp.
         ObserveUnchangedView(BlockStamp) = 26,
+        /// An `ObserveView` without the light accounts that are as in the observed view.
+        ObserveViewChanges(Arc<ViewChanges>) = 95,
         /// Gives an abstention its height, or ends it.
         SetAbstention(Option<Abstention>) = 29,
         /// In released logs: a `StoreRemittancesAt` for the batch after the head of this payer.
@@ -116,6 +118,7 @@ impl ChainRecord {
                 | Self::Advance { .. }
                 | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)
+                | Self::ObserveViewChanges(_)
                 | Self::ObserveUnchangedView(_)
         )
     }
@@ -131,7 +134,9 @@ impl MemberState {
             ChainRecord::Lock(batches) => {
                 for logged in batches {
                     let batch = logged.to_batch(self);
-                    self.chain.locks[batch.header().payer.index()].push(batch);
+                    let payer = batch.header().payer;
+                    self.chain.locked_light_payers.extend(payer.is_light().then_some(payer));
+                    self.chain.locks[payer].push(batch);
                 }
             }
             ChainRecord::StoreRemittances(payer, proof) => {
@@ -166,12 +171,16 @@ impl MemberState {
             &ChainRecord::FinishPeerAudit { peer, next_serial } => self
                 .chain
                 .released_headers
-                .finish_peer_audit(self.chain.locks.len(), peer, next_serial),
+                .finish_peer_audit(self.chain.cut.account_count(), peer, next_serial),
             ChainRecord::KeepAcceptedHead(entry) => {
                 self.chain.accepted_heads.insert(entry.payer(), entry.clone());
             }
             ChainRecord::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
             ChainRecord::ObserveView(view) => self.observe_view(view.clone()),
+            ChainRecord::ObserveViewChanges(changes) => {
+                let view = changes.expand(&self.chain.ledger).expect("follows the observed view");
+                self.observe_view(view.into())
+            }
             ChainRecord::ObserveUnchangedView(stamp) => {
                 (self.chain.ledger, self.chain.view_signature) =
                     (self.chain.ledger.with_stamp(*stamp).into(), None)

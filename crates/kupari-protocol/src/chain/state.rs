@@ -7,13 +7,13 @@ pub(crate) mod logged_batch;
 pub(crate) mod recovery;
 pub(crate) mod voting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
-use kupari_types::{AccountId, Cut, CutEntry, Head, Membership, RemittanceProof};
+use kupari_types::{AccountId, AccountMap, Cut, CutEntry, Head, Membership, RemittanceProof};
 use kupari_types::{Digest, MemberRecord};
 
 use crate::formats::Section;
@@ -26,19 +26,19 @@ pub(crate) struct ChainState {
     /// Always solvent, so the member can settle it alone.
     pub cut: Cut,
     /// By payer.
-    pub locks: Vec<LockedChain>,
+    pub locks: AccountMap<LockedChain>,
     /// By payer and index, the unverified remittances of its locked batches and of the next one.
     pub stored_remittances: BTreeMap<(AccountId, u64), RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
     pub abstention: Option<Abstention>,
     /// By payer.
-    pub incoming: Vec<Coverage>,
+    pub incoming: AccountMap<Coverage>,
     /// By payee, the ledger last. Behind the cut only after the member has lost its disks.
-    pub outgoing: Vec<Coverage>,
+    pub outgoing: AccountMap<Coverage>,
     pub ledger: Arc<LedgerView>,
     /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
     pub view_signature: Option<Signature>,
-    /// Verified.
+    /// Verified, and in payer order.
     pub evidence: Vec<FraudProof>,
     pub recovery: Option<Recovery>,
     /// Whether replication or a certificate has revealed a rollback, and no leader has reported that yet.
@@ -62,6 +62,10 @@ pub(crate) struct ChainState {
     pub ancestor_signatures: Vec<Signature>,
     /// The latest generation with a certified header of the member that none of its nodes has built.
     pub foreign_generation: Option<kupari_types::Generation>,
+    /// The light accounts with a locked batch.
+    pub locked_light_payers: BTreeSet<AccountId>,
+    /// By `Direction`, the sum of the totals of the light accounts' coverage.
+    pub light_coverage_sums: [u128; 2],
 }
 
 impl Section for ChainState {
@@ -74,11 +78,11 @@ impl ChainState {
         let member_count = membership.registry.account_count();
         Self {
             cut: Cut::new(membership),
-            locks: vec![LockedChain::default(); member_count],
+            locks: vec![LockedChain::default(); member_count].into(),
             stored_remittances: BTreeMap::new(),
             abstention: None,
-            incoming: vec![Coverage::default(); member_count],
-            outgoing: vec![Coverage::default(); member_count + 1],
+            incoming: vec![Coverage::default(); member_count].into(),
+            outgoing: vec![Coverage::default(); member_count + 1].into(),
             ledger: Arc::new(LedgerView::from_genesis(membership)),
             view_signature: None,
             evidence: Vec::new(),
@@ -93,6 +97,8 @@ impl ChainState {
             forgotten_end_sequence: 0,
             ancestor_signatures: Vec::new(),
             foreign_generation: None,
+            locked_light_payers: BTreeSet::new(),
+            light_coverage_sums: [0; 2],
         }
     }
 
@@ -101,9 +107,9 @@ impl ChainState {
         (self.ledger, self.view_signature) = (self.ledger.with_admitted(admitted).into(), None);
         let account_count = self.ledger.accounts.len();
         self.cut.add_accounts(account_count, network_id);
-        self.locks.resize(account_count, LockedChain::default());
-        self.incoming.resize(account_count, Coverage::default());
-        self.outgoing.resize(account_count, Coverage::default());
+        self.locks.members_mut().resize(account_count, LockedChain::default());
+        self.incoming.members_mut().resize(account_count, Coverage::default());
+        self.outgoing.members_mut().resize(account_count, Coverage::default());
     }
 }
 

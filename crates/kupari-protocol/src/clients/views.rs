@@ -103,8 +103,8 @@ pub(super) fn get_receipt(
         true => state.sum_uncovered(Direction::Outgoing) > 0,
         false => state.get_uncovered_amount(Direction::Incoming, payer) > 0,
     };
-    let is_certified =
-        step.membership.registry.contains(payer) && sequence < state.cut().get_next_sequence(payer);
+    let is_certified = step.membership.registry.is_valid_id(payer)
+        && sequence < state.cut().get_next_sequence(payer);
     Ok(match find_receipt(committed.history, payer, sequence)? {
         Some(receipt) => Ok(Box::new(receipt)),
         None if is_certified && is_fetching() => {
@@ -122,7 +122,7 @@ pub(super) fn create_listing(
     check_version: CheckVersion,
 ) -> Listing {
     let (state, statements) = (committed.state, committed.state.statements());
-    let (ledger, member_count) = (state.ledger(), step.membership.registry.account_count());
+    let ledger = state.ledger();
     // A migrated view does not count its settlements, and any checkpoint may have caused one.
     let has_uncounted_settlement = ledger.is_migrated() && ledger.checkpoint_height > 0;
     let lookup = PaymentLookup::from_parts(step, state, HashMap::new());
@@ -133,25 +133,27 @@ pub(super) fn create_listing(
         .into_iter()
         .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
     let silent_counterparties = backfill.list_silent_counterparties(step);
-    let list_totals = |direction, count| {
-        let counterparties = (0..).map(AccountId).take(count);
-        let get_total = |counterparty| match silent_counterparties.contains(counterparty) {
-            true => u64::MAX,
-            false => state.get_coverage(direction, counterparty).total,
-        };
-        counterparties.map(get_total).collect()
+    let list_totals = |direction| {
+        let totals = state.get_coverages(direction).iter().map(|(id, coverage)| {
+            (id, if silent_counterparties.contains(id) { u64::MAX } else { coverage.total })
+        });
+        totals.collect()
     };
     Listing {
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
-        settled_next_sequences: (step.membership.registry.accounts())
-            .map(|payer| statements.get_settled_next_sequence(payer))
-            .collect(),
+        settled_next_sequences: (state
+            .get_coverages(Direction::Incoming)
+            .iter()
+            .map(|(payer, _)| payer))
+        .chain([step.member])
+        .map(|payer| (payer, statements.get_settled_next_sequence(payer)))
+        .collect(),
         settled_time_ms: statements.get_settled_time_ms(),
         statement_count: statements.count,
         settlement_count: ledger.settlement_count.max(has_uncounted_settlement.into()),
-        received_totals: list_totals(Direction::Incoming, member_count),
-        sent_totals: list_totals(Direction::Outgoing, step.membership.registry.payee_count()),
+        received_totals: list_totals(Direction::Incoming),
+        sent_totals: list_totals(Direction::Outgoing),
         unrecovered_payees: state.list_unrecovered_payees(),
         check_version,
     }

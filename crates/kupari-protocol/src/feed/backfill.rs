@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, MemberSet, Receipt};
+use kupari_types::{AccountId, AccountSet, Receipt};
 
 use self::forgotten_batch::{keep_forgotten_head, query_seal};
 use self::late_details::deliver_late_details;
@@ -119,7 +119,7 @@ impl Backfill {
     }
 
     /// Returns the counterparties from which the member has waited in vain for `details_timeout_ms`.
-    pub fn list_silent_counterparties(&self, step: &Step) -> MemberSet {
+    pub fn list_silent_counterparties(&self, step: &Step) -> AccountSet {
         let is_silent = |fetch: &Fetch| {
             fetch.progress.start_ms() + step.tuning.details_timeout_ms <= step.now_ms()
         };
@@ -251,13 +251,15 @@ impl Backfill {
                 self.get_fetch(step, Outgoing, payee);
             }
         }
-        // The ledger sees only the sum of the withdrawals.
+        // The ledger sees only the sum of the withdrawals, and a light account may be offline for weeks.
         let ledger = step.membership.config.ledger_payee();
-        if step.state().get_uncovered_amount(Outgoing, ledger) > 0 {
+        let mut payees = step.state().list_uncovered_light(Outgoing);
+        payees.extend((step.state().get_uncovered_amount(Outgoing, ledger) > 0).then_some(ledger));
+        for payee in payees {
             finish_outgoing(
                 step,
                 batch_builder,
-                ledger,
+                payee,
                 0..step.state().cut().get_next_sequence(step.member),
             );
         }

@@ -15,6 +15,8 @@ use crate::state::Committed;
 use crate::step::Step;
 
 const PAGE_INTERVAL_MS: u64 = 10;
+/// Keeps the checkpoints of a member with many light counterparties below a tenth of its history.
+const HISTORY_BYTES_PER_LIGHT_TOTAL: u64 = 192;
 /// The delay after a page with a damaged entry.
 const RETRY_MS: u64 = 5_000;
 
@@ -38,6 +40,8 @@ pub(crate) struct FeedCheckpointer {
     scanned_offset: u64,
     /// The highest offset that is known to have a checkpoint.
     latest_offset: u64,
+    /// The light accounts in that checkpoint.
+    light_count: u64,
 }
 
 impl FeedCheckpointer {
@@ -66,9 +70,15 @@ impl FeedCheckpointer {
         }
         let position = committed.history.get_end();
         let latest_offset = self.latest_offset.max(self.scanned_offset);
-        if position.offset - latest_offset >= step.tuning.feed_checkpoint_bytes {
+        if position.offset - latest_offset
+            >= step
+                .tuning
+                .feed_checkpoint_bytes
+                .max(self.light_count * HISTORY_BYTES_PER_LIGHT_TOTAL)
+        {
             self.latest_offset = position.offset;
             let totals = committed.state.compute_feed_totals();
+            self.light_count = totals.count_light_accounts() as u64;
             let is_contiguous = matches!(self.scan, Scan::Complete);
             checkpoints.push(FeedCheckpoint { position, totals, is_contiguous });
         }

@@ -101,7 +101,7 @@ fn verify_receipt(
     receipt: &Receipt,
 ) -> Result<(), String> {
     receipt.verify(verifier).map_err(|error| error.to_string())?;
-    if receipt.payee != step.member || !step.membership.registry.contains(receipt.payer()) {
+    if receipt.payee != step.member || !step.membership.registry.is_payer(receipt.payer()) {
         Err("the payee is another member".to_owned())
     } else if is_omitted_by_seal(step.state(), receipt) {
         Err("the ledger has sealed the payer's chain without this payment".to_owned())

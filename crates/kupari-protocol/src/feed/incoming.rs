@@ -16,6 +16,7 @@ use super::backfill::Backfill;
 use crate::api::MissingRange;
 use crate::chain::apply::{CutChange, IncomingBatch};
 use crate::chain::fetch_queue::FetchQueue;
+use crate::feed::light_payers::LightPayers;
 use crate::feed::record::FeedRecord;
 use crate::message::Direction::Incoming;
 use crate::step::Step;
@@ -40,6 +41,7 @@ struct Inbox {
 
 pub(crate) struct Inboxes {
     inboxes: BTreeMap<AccountId, Inbox>,
+    pub light_payers: LightPayers,
     early: EarlyRemittances,
     /// Set while there is no inbox. Nothing then needs a scan before the cut version changes, or before
     /// this deadline.
@@ -55,6 +57,7 @@ impl Inboxes {
                 .accounts()
                 .map(|payer| (payer, Inbox::default()))
                 .collect(),
+            light_payers: LightPayers::new(step),
             early: EarlyRemittances::new(step),
             idle: None,
         }
@@ -76,11 +79,18 @@ impl Inboxes {
 
     pub fn handle_cut_change(&mut self, step: &Step, change: CutChange) {
         for payer in change.merged_payers {
-            self.inboxes.entry(payer).or_default();
+            match payer.is_light() {
+                true => self.light_payers.watch_payer(step, payer),
+                false => _ = self.inboxes.entry(payer).or_default(),
+            }
         }
         for IncomingBatch { applied, total_before } in change.incoming_batches {
+            let payer = applied.head.header().payer;
+            if payer.is_light() {
+                self.light_payers.watch_payer(step, payer);
+                continue;
+            }
             let head = applied.head.as_ref().clone();
-            let payer = head.header().payer;
             let Some(receipt) = Receipt::new(head, &applied.batch, step.member) else {
                 // The payer is asked for the receipt, as after a merge.
                 self.inboxes.entry(payer).or_default();
@@ -108,6 +118,7 @@ impl Inboxes {
         if step.state().needs_repeatable_totals() {
             step.record(FeedRecord::LimitRepeatableEvents);
         }
+        self.light_payers.advance(step);
         if let Some((version, deadline_ms)) = self.idle
             && version == step.cut_version()
             && !step.poll_deadline(deadline_ms)

@@ -95,7 +95,7 @@ impl MemberState {
                 self.report_missing(*direction, *range, history);
             }
             FeedRecord::DeliverLate { payer, receipts, next_sequence } => {
-                self.chain.incoming[payer.index()].narrow_hole(*next_sequence);
+                self.chain.incoming[*payer].narrow_hole(*next_sequence);
                 for receipt in receipts {
                     history.push(self.time_ms, || HistoryBody::ReceivedLate(receipt.clone()));
                 }

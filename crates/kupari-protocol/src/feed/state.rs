@@ -8,7 +8,7 @@ pub(crate) mod statements;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, AccountMap, Membership};
 
 use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
@@ -29,7 +29,7 @@ pub(crate) struct FeedState {
     pub revisions: Revisions,
     /// By payer, the totals that the member had received when its latest recovery that reported a
     /// rollback had ended. Empty until a leader records them.
-    pub repeatable_totals: Vec<u64>,
+    pub repeatable_totals: AccountMap<u64>,
     /// Whether the history has a correction for each amount that 0.1.0 left without an event.
     pub is_feed_corrected: bool,
     pub deposits: Deposits,
@@ -53,7 +53,7 @@ impl FeedState {
             imported_receipts: ImportedReceipts::new(),
             statements: Statements::new(membership),
             revisions: Revisions::default(),
-            repeatable_totals: Vec::new(),
+            repeatable_totals: AccountMap::default(),
             is_feed_corrected: false,
             deposits: Deposits::default(),
             payout_backlog: None,

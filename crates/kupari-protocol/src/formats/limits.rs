@@ -6,6 +6,7 @@
 //! sender, or be evicted by the sender's [`Usage`](kupari_types::Usage). So a member that floods uses
 //! up its own share and the spare one, but never an honest member's.
 
+use kupari_types::ledger::{MAX_PAYEE_LIMIT_SUM, PAYEES_PER_MIN_BOND};
 use kupari_types::{MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, legacy};
 
 use crate::scheduler::Traffic;
@@ -22,6 +23,9 @@ pub(crate) const LIFETIME_MS: u64 = 10_000;
 const FIXED_BYTES: usize = 4 << 10;
 /// Enough for a signed header.
 pub(crate) const LIST_ITEM_BYTES: usize = 512;
+/// Enough for an id and an index of each light account that the payee limits allow.
+pub(crate) const LIGHT_LIST_BYTES: usize =
+    14 * (MAX_PAYEE_LIMIT_SUM / PAYEES_PER_MIN_BOND) as usize;
 /// Enough for the headers of a window.
 pub(crate) const WINDOW_HEADER_BYTES: usize = MAX_LOCKED_HEADERS * LIST_ITEM_BYTES;
 /// Enough for the batches of a window.

@@ -4,17 +4,20 @@
 //! [`FeedCheckpoint`] has those at an earlier position. The totals anywhere else are those of the
 //! next checkpoint, less the payments in between.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::AccountId;
 use kupari_types::encoding::{create_decode_error, read_varint, write_varint};
+use kupari_types::{AccountId, LightMap};
 
 use super::{HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
 use Direction::{Incoming, Outgoing};
 
 /// The key of the latest checkpoint that [is contiguous](FeedCheckpoint::is_contiguous).
 const CONTIGUOUS_KEY: &[u8] = b"G";
+
+/// Precedes totals with light accounts. In the encoding of the others, it would be an impossible length.
+const LIGHT_MARKER: [u8; 4] = [0xFF; 4];
 
 /// Which payments of a pair of members a query is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,12 +38,17 @@ pub(crate) struct Summand {
 
 /// The sum of the saved payments with each counterparty, in each direction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct FeedTotals(Vec<u64>);
+pub(crate) struct FeedTotals {
+    /// Two per member.
+    members: Vec<u64>,
+    /// By `Direction`.
+    light: LightMap<[u64; 2]>,
+}
 
 impl FeedTotals {
     /// Returns zero totals for `counterparty_count` counterparties.
     pub fn new(counterparty_count: usize) -> Self {
-        Self(vec![0; 2 * counterparty_count])
+        Self { members: vec![0; 2 * counterparty_count], light: LightMap::default() }
     }
 
     /// Returns the total that includes `summand`. It is part of a certified `u64` total.
@@ -50,35 +58,52 @@ impl FeedTotals {
         *total
     }
 
+    pub fn count_light_accounts(&self) -> usize {
+        self.light.iter().count()
+    }
+
     pub fn subtract_summand(&mut self, summand: Summand) {
         let total = self.get_total_mut(summand);
         *total = total.wrapping_sub(summand.amount);
     }
 
     fn get_total_mut(&mut self, summand: Summand) -> &mut u64 {
-        let index = 2 * summand.counterparty.index() + usize::from(summand.direction == Outgoing);
-        if self.0.len() <= index {
-            self.0.resize(index + 1, 0);
+        if summand.counterparty.is_light() {
+            let totals = self.light.get_slot_mut(summand.counterparty).get_or_insert_default();
+            return &mut totals[summand.direction as usize];
         }
-        &mut self.0[index]
+        let index = 2 * summand.counterparty.index() + usize::from(summand.direction == Outgoing);
+        if self.members.len() <= index {
+            self.members.resize(index + 1, 0);
+        }
+        &mut self.members[index]
     }
 }
 
 impl BorshSerialize for FeedTotals {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut bytes = Vec::new();
-        self.0.iter().for_each(|&total| write_varint(&mut bytes, total));
-        bytes.serialize(writer)
+        self.members.iter().for_each(|&total| write_varint(&mut bytes, total));
+        match self.light.is_empty() {
+            true => bytes.serialize(writer),
+            false => (LIGHT_MARKER, bytes, &self.light).serialize(writer),
+        }
     }
 }
 
 impl BorshDeserialize for FeedTotals {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        let (bytes, light): (Vec<u8>, _) = match prefix == LIGHT_MARKER {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => (Vec::deserialize_reader(&mut prefix.chain(reader))?, LightMap::default()),
+        };
         let mut input = bytes.as_slice();
         let totals = std::iter::from_fn(|| (!input.is_empty()).then(|| read_varint(&mut input)));
         let totals = totals.collect::<Option<_>>();
-        totals.map(Self).ok_or_else(|| create_decode_error("malformed feed totals"))
+        totals
+            .map(|members| Self { members, light })
+            .ok_or_else(|| create_decode_error("malformed feed totals"))
     }
 }
 

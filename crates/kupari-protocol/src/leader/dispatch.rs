@@ -123,8 +123,13 @@ impl Leader {
             Work::Verification { base_cost_us } if from != step.member => base_cost_us,
             _ => return self.dispatch_message(from, message),
         };
-        let is_forwarded = matches!(&message, PeerMessage::Aggregation(AggregationMessage::Submit(batch)) if batch.header().payer != from);
-        if step.peers.get_verification_share(is_forwarded).get_ready_ms(from, 0) > now_ms {
+        let forwarded_payer = match &message {
+            PeerMessage::Aggregation(AggregationMessage::Submit(batch)) => {
+                Some(batch.header().payer).filter(|&payer| payer != from)
+            }
+            _ => None,
+        };
+        if step.peers.get_verification_share(forwarded_payer).get_ready_ms(from, 0) > now_ms {
             return Ok(());
         }
         let (cut_version, first_count) = (step.cut_version(), self.chain.verifier.pairing_count());
@@ -137,7 +142,7 @@ impl Leader {
             if pairing_us > 0 && self.aggregation.ranking.is_expected(step, from) {
                 pairing_us /= EXPECTED_AGGREGATOR_DISCOUNT;
             }
-            let share = step.peers.get_verification_share(is_forwarded);
+            let share = step.peers.get_verification_share(forwarded_payer);
             share.charge_units(now_ms, from, base_cost_us + pairing_us);
         }
         Ok(())

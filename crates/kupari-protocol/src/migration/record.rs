@@ -30,11 +30,11 @@ impl MemberState {
     pub(crate) fn apply_migration_record(&mut self, record: &MigrationRecord) {
         match record {
             MigrationRecord::Contest(signed) => {
-                self.chain.locks[signed.header.payer.index()].contested_by =
+                self.chain.locks[signed.header.payer].contested_by =
                     Some(SignedHeader::clone(signed));
             }
             MigrationRecord::FinishAudit(payers) => {
-                payers.iter().for_each(|payer| self.chain.locks[payer.index()].overtaken = None);
+                payers.iter().for_each(|&payer| self.chain.locks[payer].overtaken = None);
             }
             MigrationRecord::ObserveLedger(view) => self.observe_view(view.migrate().into()),
             MigrationRecord::Reconcile(payee) => self.remove_unrecovered(*payee),

@@ -51,11 +51,11 @@ impl State {
         let mut state = MemberState::new(membership, self.member);
         state.time_ms = self.time_ms;
         state.chain.cut = self.cut;
-        state.chain.locks = self.locks.into_iter().map(LockSlot::migrate).collect();
+        state.chain.locks = Vec::from_iter(self.locks.into_iter().map(LockSlot::migrate)).into();
         state.chain.abstention = self.is_rollback_reported.then_some(Abstention::AwaitingHeight);
         state.payments.outbox = self.outbox;
-        state.chain.incoming = self.incoming;
-        state.chain.outgoing = self.outgoing;
+        state.chain.incoming = self.incoming.into();
+        state.chain.outgoing = self.outgoing.into();
         state.payments.unrecovered = self.unrecovered;
         state.chain.ledger = self.ledger.migrate().into();
         state.update_settled_view();

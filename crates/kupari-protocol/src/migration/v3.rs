@@ -42,15 +42,15 @@ impl State {
         let mut state = MemberState::new(membership, self.member);
         state.time_ms = self.time_ms;
         state.chain.cut = self.cut;
-        state.chain.locks = self.locks;
+        state.chain.locks = self.locks.into();
         let stored_remittances = self.stored_remittances.into_iter();
         state.chain.stored_remittances = stored_remittances
             .map(|(payer, proof)| ((payer, state.chain.cut.get_index(payer) + 1), proof))
             .collect();
         state.chain.abstention = self.abstention;
         state.payments.outbox = self.outbox;
-        state.chain.incoming = self.incoming;
-        state.chain.outgoing = self.outgoing;
+        state.chain.incoming = self.incoming.into();
+        state.chain.outgoing = self.outgoing.into();
         state.payments.unrecovered = self.unrecovered;
         state.feed.gaps = self.gaps;
         state.feed.import_count = self.import_count;

@@ -81,7 +81,7 @@ pub(super) fn read_state(
     let fields: Version5Fields = read_fields(bytes, version >= 5)?;
     state.payments.reconciliation_indexes = fields.reconciliation_indexes;
     state.chain.view_signature = fields.view_signature;
-    state.feed.repeatable_totals = fields.repeatable_totals;
+    state.feed.repeatable_totals = fields.repeatable_totals.into();
     state.chain.sorted_layout_limits = fields.sorted_layout_limits;
     state.payments.backed_up_failure_count = fields.backed_up_failure_count;
     state.chain.accepted_heads = fields.accepted_heads;

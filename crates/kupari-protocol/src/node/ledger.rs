@@ -124,7 +124,8 @@ impl<H: HistoryStore> Node<H> {
             LedgerLinkEvent::SubmissionFailed(error) => health.submission_error = Some(error),
             LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
             LedgerLinkEvent::CutRequired => {
-                let checkpoints = create_whole_checkpoints(self.get_watched_state());
+                let checkpoints =
+                    create_whole_checkpoints(&self.membership, self.get_watched_state());
                 self.effects.extend(checkpoints.into_iter().map(Effect::SubmitTransaction));
             }
         }

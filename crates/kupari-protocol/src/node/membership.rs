@@ -32,6 +32,7 @@ impl<H: HistoryStore> Node<H> {
     /// Takes the roster of `view`, if it is a later one.
     pub(super) fn follow_view(&mut self, view: &LedgerView) {
         let roster = &view.governance.roster;
+        self.membership.registry.light().insert_all(&view.light);
         self.follow_roster(roster);
         if roster.epoch() > self.witness_caller.epoch() {
             let membership = self.membership.with_roster(roster);

@@ -79,7 +79,7 @@ impl MemberState {
     /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
     /// A header is committed before it is signed.
     pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
-        let locks = self.chain.locks[self.member.index()].batches.iter().map(|lock| lock.header());
+        let locks = self.chain.locks[self.member].batches.iter().map(|lock| lock.header());
         let mut headers =
             locks.chain(self.payments.outbox.pending().iter().map(|pending| &pending.header));
         self.chain.cut.get_index(self.member) < index && headers.all(|header| header.index < index)

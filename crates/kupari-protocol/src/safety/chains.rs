@@ -12,7 +12,7 @@ pub(crate) fn iter_chains(batches: &[Arc<Batch>]) -> impl Iterator<Item = &[Arc<
 /// Returns whether the payers of `batches` are members in increasing order, and each has a linked chain.
 pub(crate) fn are_ordered_chains(membership: &Membership, batches: &[Arc<Batch>]) -> bool {
     let payers = iter_chains(batches).map(|chain| chain[0].header().payer);
-    membership.registry.are_ordered_accounts(payers) && iter_chains(batches).all(is_linked_chain)
+    membership.registry.are_ordered_payers(payers) && iter_chains(batches).all(is_linked_chain)
 }
 
 /// Returns whether `chain` fits a window, and each of its batches is the child of the one before.

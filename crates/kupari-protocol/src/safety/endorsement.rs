@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kupari_types::ledger::AccountStatus;
+use kupari_types::ledger::{AccountStatus, LIGHT_WINDOW};
 use kupari_types::legacy::RemittanceLayout;
 use kupari_types::{
     AccountId, Batch, Digest, Epoch, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS,
@@ -148,7 +148,7 @@ impl<'a> Voter<'a> {
     /// Returns whether no batch of `payer` may be locked yet. It could otherwise fill the history with
     /// evicted headers while a partition keeps the member from showing them.
     fn awaits_audit(&self, payer: AccountId) -> bool {
-        let lock_count = self.locks[payer.index()].batches.len();
+        let lock_count = self.locks[payer].batches.len();
         !self.has_quorum_connected
             && self.released_headers.has_audit_backlog(self.membership, payer, lock_count)
     }
@@ -170,7 +170,9 @@ impl<'a> Voter<'a> {
         let get_limit =
             |header: &Header| header.index.saturating_add(has_sorted_layout(header).into());
         headers
-            .filter(|header| !self.sorted_layout_limits.contains_key(&header.payer))
+            .filter(|header| {
+                !header.payer.is_light() && !self.sorted_layout_limits.contains_key(&header.payer)
+            })
             .map(|header| (header.payer, get_limit(header)))
             .collect()
     }
@@ -214,10 +216,10 @@ impl<'a> Voter<'a> {
     ) -> ChainValidation {
         let mut result = ChainValidation::default();
         let Some(payer) = chain.first().map(|batch| batch.header().payer) else { return result };
-        if !self.membership.registry.contains(payer) {
+        if !self.membership.registry.is_valid_id(payer) {
             return ChainValidation { obstacle: Some(Validation::Invalid), ..result };
         }
-        let (locks, mut tip) = (&self.locks[payer.index()].batches, None);
+        let (locks, mut tip) = (&self.locks[payer].batches, None);
         for batch in chain {
             let is_applied = batch.header().index <= self.cut.get_index(payer);
             let validation = match is_applied {
@@ -232,7 +234,12 @@ impl<'a> Voter<'a> {
                         self.cut.get_tip(payer).append_checked(locks.iter().map(Arc::as_ref))
                     });
                     tip = parent.check_extension(batch).ok();
-                    tip.is_some()
+                    tip.as_ref().is_some_and(|tip| {
+                        let (config, light) = (&self.membership.config, self.view.light.get(payer));
+                        light.is_none_or(|it| {
+                            it.record.allows_header(config, batch.header(), tip.totals())
+                        })
+                    })
                 }
                 // The digest covers only the header. An aggregator that took other payments for the
                 // locked ones would send them to members without the lock, and be banned by them.
@@ -283,7 +290,7 @@ impl<'a> Voter<'a> {
     /// locked chain, and is locked together with `batch`.
     fn validate_new_header(&self, fresh: &[Arc<Batch>], batch: &Batch) -> Validation {
         let (header, payer) = (batch.header(), batch.header().payer);
-        let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
+        let (chain, account) = (&self.locks[payer], self.view.get_account(payer));
         let depth = usize::try_from(header.index - self.cut.get_index(payer) - 1);
         let locks = Vec::from_iter(chain.batches.iter().chain(fresh).map(Arc::as_ref));
         let Some((ancestors, rest)) = depth.ok().and_then(|at| locks.split_at_checked(at)) else {
@@ -303,6 +310,10 @@ impl<'a> Voter<'a> {
         if let Some(other) = other.or(chain.contested_by.as_ref().filter(|_| ancestors.is_empty()))
         {
             return Validation::Conflict(Box::new(other.clone()));
+        }
+        if self.view.find_account(payer).is_none() || !self.view.light.has_payees(batch.payments())
+        {
+            return Validation::Behind;
         }
         match header.generation().cmp(&account.generation) {
             // A peer has supplied the ledger's header. The unseen block that ended the seal may also
@@ -342,7 +353,7 @@ impl<'a> Voter<'a> {
             Some(head) if head.header() != header => {
                 Validation::Conflict(Box::new(head.to_signed()))
             }
-            Some(_) if header.index > self.locks[header.payer.index()].floor => Validation::Known,
+            Some(_) if header.index > self.locks[header.payer].floor => Validation::Known,
             _ => Validation::Stale,
         }
     }
@@ -357,7 +368,8 @@ fn fits_window(ancestors: &[&Batch], batch: &Batch) -> bool {
     let batches = ancestors.iter().chain([&batch]);
     let payment_count: usize = batches.map(|batch| batch.payments().iter().len()).sum();
     let is_session_certified = !ancestors.iter().any(|ancestor| ancestor.header().is_skip());
-    ancestors.len() < MAX_LOCKED_HEADERS
+    let window = if batch.header().payer.is_light() { LIGHT_WINDOW } else { MAX_LOCKED_HEADERS };
+    ancestors.len() < window
         && payment_count <= MAX_LOCKED_PAYMENTS
         && (is_session_certified || batch.header().is_skip())
 }

@@ -19,7 +19,8 @@ pub(crate) struct Marks {
     pub epoch: Epoch,
     /// The latest block when they were taken.
     pub height: u64,
-    indexes: Vec<u64>,
+    /// Only those above the accepted cut of that block.
+    indexes: Vec<(AccountId, u64)>,
 }
 
 impl Voter<'_> {
@@ -41,9 +42,11 @@ impl Voter<'_> {
     /// Returns whether the member could endorse every open account, and report on a handover.
     pub fn is_ready(&self) -> bool {
         self.get_blocker().is_none()
-            && self
-                .iter_payers()
-                .all(|payer| self.is_chain_closed(payer) || !self.abstains_on(payer))
+            && (self.abstention.is_none()
+                || self
+                    .view
+                    .iter_accounts()
+                    .all(|(payer, _)| self.is_chain_closed(payer) || !self.abstains_on(payer)))
     }
 
     /// Returns the marks, if the member has stopped signing the epochs before a handover and has
@@ -54,16 +57,20 @@ impl Voter<'_> {
         (has_stopped && self.is_ready()).then(|| Marks {
             epoch: governance.roster.epoch(),
             height,
-            indexes: self.iter_payers().map(|payer| self.get_highest_index(payer)).collect(),
+            indexes: (self.view.iter_accounts())
+                .map(|(payer, _)| (payer, self.get_highest_index(payer)))
+                .filter(|&(payer, index)| self.view.get_account(payer).accepted_index < index)
+                .collect(),
         })
     }
 
     /// Iterates over the payers whose mark the ledger lacks, each with that mark. A released lock no
     /// longer counts, because a certificate has decided it.
     pub fn iter_unreached_marks(&self, marks: &Marks) -> impl Iterator<Item = (AccountId, u64)> {
-        let indexes = self.iter_payers().zip(&marks.indexes);
-        let indexes =
-            indexes.map(|(payer, &index)| (payer, index.min(self.get_highest_index(payer))));
+        let indexes = marks
+            .indexes
+            .iter()
+            .map(|&(payer, index)| (payer, index.min(self.get_highest_index(payer))));
         indexes.filter(|&(payer, index)| {
             self.view.get_account(payer).accepted_index < index && !self.is_chain_closed(payer)
         })
@@ -86,13 +93,9 @@ impl Voter<'_> {
         matches!(self.abstention, Some(Abstention::Through(height)) if height < start_height)
     }
 
-    fn iter_payers(&self) -> impl Iterator<Item = AccountId> + use<> {
-        (0..).map(AccountId).take(self.locks.len())
-    }
-
     fn get_highest_index(&self, payer: AccountId) -> u64 {
-        let lock = self.locks[payer.index()].batches.last();
-        let contested = self.locks[payer.index()].contested_by.as_ref();
+        let lock = self.locks[payer].batches.last();
+        let contested = self.locks[payer].contested_by.as_ref();
         let headers =
             lock.map(|lock| lock.header()).into_iter().chain(contested.map(|it| &it.header));
         headers.map(|header| header.index).fold(self.cut.get_index(payer), u64::max)

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::ledger::LIGHT_WINDOW;
 use kupari_types::{AccountId, MAX_LOCKED_HEADERS, Membership, SignedHeader};
 
 /// The headers of all payers, in equal shares. Each has about 250 bytes.
 const TOTAL_CAPACITY: usize = 8_192;
 
 /// Returns the number of one payer's headers beyond which its oldest is evicted.
-fn get_payer_capacity(member_count: usize) -> usize {
+fn get_payer_capacity(member_count: usize, payer: AccountId) -> usize {
+    if payer.is_light() {
+        return 2 * LIGHT_WINDOW;
+    }
     (TOTAL_CAPACITY / member_count).clamp(2 * MAX_LOCKED_HEADERS, 16 * MAX_LOCKED_HEADERS)
 }
 
@@ -67,7 +71,7 @@ impl ReleasedHeaders {
         payer: AccountId,
         lock_count: usize,
     ) -> bool {
-        let count = (get_payer_capacity(membership.registry.account_count()) / 2)
+        let count = (get_payer_capacity(membership.registry.account_count(), payer) / 2)
             .saturating_sub(lock_count);
         let entry = self.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
         entry.is_some_and(|(serial, _)| {
@@ -83,23 +87,21 @@ impl ReleasedHeaders {
         member_count: usize,
         headers: &[SignedHeader],
     ) -> Vec<(u64, SignedHeader)> {
-        let capacity = get_payer_capacity(member_count);
         let mut new_counts = BTreeMap::<AccountId, usize>::new();
         headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
         // A step releases at most one window of a payer, so no new header is evicted.
         let evictions = new_counts.into_iter().flat_map(|(payer, new_count)| {
-            let excess_count =
-                (self.iter_entries(payer).count() + new_count).saturating_sub(capacity);
+            let excess_count = (self.iter_entries(payer).count() + new_count)
+                .saturating_sub(get_payer_capacity(member_count, payer));
             self.iter_entries(payer).take(excess_count)
         });
         evictions.cloned().collect()
     }
 
     pub fn push_headers(&mut self, member_count: usize, headers: &[SignedHeader]) {
-        let capacity = get_payer_capacity(member_count);
         for signed in headers {
             let entries = self.headers.entry(signed.header.payer).or_default();
-            if entries.len() == capacity {
+            if entries.len() == get_payer_capacity(member_count, signed.header.payer) {
                 entries.pop_front();
             }
             entries.push_back((self.next_serial, signed.clone()));

@@ -1,11 +1,15 @@
 //! When the member may tell the ledger that a seal has everything that the member knows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{AccountId, Batch, MemberSet};
+use kupari_types::{AccountId, Batch};
 
 use super::Voter;
+
+/// The most seals in one report, which keeps it within the size of a transaction.
+const MAX_REPORT_COUNT: usize = 16_384;
 
 /// The right to report on seals or a handover, once the view that it rests on is committed. From then on
 /// no leader of the member endorses the sealed generations or the stopped epochs.
@@ -29,15 +33,15 @@ impl Voter<'_> {
     pub fn permit_reports(
         &self,
         member: AccountId,
-        unsettleable_payers: &MemberSet,
+        unsettleable_payers: &BTreeSet<AccountId>,
     ) -> Option<ReportPermit> {
         let committee = self.membership.get_current_committee();
         let window = self.membership.config.genesis().parameters.closing_window_blocks;
-        let accounts = self.membership.registry.accounts().zip(&self.view.accounts);
+        let accounts = self.view.iter_sealing_accounts();
         let reportable = accounts.filter(|&(payer, account)| {
             let Some(seal) = &account.seal else { return false };
             let has_quorum = committee.has_quorum(&seal.reporters);
-            let is_abandoned = unsettleable_payers.contains(payer)
+            let is_abandoned = unsettleable_payers.contains(&payer)
                 && seal.start_height.saturating_add(window) <= self.view.height;
             committee.contains(member)
                 && !seal.reporters.contains(member)
@@ -45,8 +49,10 @@ impl Voter<'_> {
                 && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum)
                 && (self.is_chain_on_ledger(payer) || is_abandoned)
         });
-        let reports: Vec<_> =
-            reportable.map(|(payer, account)| (payer, account.generation)).collect();
+        let reports: Vec<_> = reportable
+            .map(|(payer, account)| (payer, account.generation))
+            .take(MAX_REPORT_COUNT)
+            .collect();
         (!reports.is_empty()).then_some(ReportPermit(Transaction::ReportSeals(reports)))
     }
 
@@ -62,7 +68,7 @@ impl Voter<'_> {
     }
 
     fn is_chain_on_ledger(&self, payer: AccountId) -> bool {
-        let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
+        let (chain, account) = (&self.locks[payer], self.view.get_account(payer));
         let candidates = select_candidates(&chain.batches, self.get_outflow_limit(payer));
         let contested = chain.contested_by.iter().map(|signed| &signed.header);
         let mut headers = (candidates.iter().map(|batch| batch.header()))

@@ -18,7 +18,7 @@ const HEIGHT: u64 = 10;
 struct Fixture {
     network: TestNetwork,
     cut: Cut,
-    locks: Vec<LockedChain>,
+    locks: AccountMap<LockedChain>,
     view: LedgerView,
     abstention: Option<Abstention>,
     released_headers: ReleasedHeaders,
@@ -38,7 +38,7 @@ impl Fixture {
         Self {
             network,
             cut,
-            locks: vec![LockedChain::default(); 4],
+            locks: vec![LockedChain::default(); 4].into(),
             view,
             abstention: None,
             released_headers: ReleasedHeaders::default(),
@@ -66,7 +66,7 @@ impl Fixture {
     }
 
     fn chain_mut(&mut self) -> &mut LockedChain {
-        &mut self.locks[PAYER.index()]
+        &mut self.locks[PAYER]
     }
 
     fn account_mut(&mut self) -> &mut AccountView {
@@ -74,7 +74,7 @@ impl Fixture {
     }
 
     fn get_tip(&self) -> ChainTip<'_> {
-        let locks = self.locks[PAYER.index()].batches.iter().map(Arc::as_ref);
+        let locks = self.locks[PAYER].batches.iter().map(Arc::as_ref);
         self.network.get_tip(&self.cut, PAYER).append_checked(locks)
     }
 

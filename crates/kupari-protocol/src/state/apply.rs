@@ -46,7 +46,7 @@ impl MemberState {
     fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
         self.payments.omitted_payments.clear();
         if self.mark_rollback_reported() {
-            self.feed.repeatable_totals.clear();
+            self.feed.repeatable_totals = Default::default();
             self.hold_restored_payments(history);
             self.mark_tokens_restored();
         }

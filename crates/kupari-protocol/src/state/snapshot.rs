@@ -80,6 +80,7 @@ impl MemberState {
         let is_partial = snapshot.is_some_and(Self::is_history_partial);
         let history_end =
             if is_partial { HistoryPosition::deserialize(bytes)? } else { history_end };
+        membership.registry.light().insert_all(&state.ledger().light);
         match bytes.len() {
             0 => Ok((history_end, state)),
             byte_count => {

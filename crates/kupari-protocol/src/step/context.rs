@@ -175,12 +175,13 @@ impl Step {
         self.gate.get_backlog() >= MAX_BACKLOG
     }
 
+    /// A light account is no peer, so it gets nothing.
     pub fn send(&mut self, to: AccountId, message: impl Into<PeerMessage>) {
         let message = message.into();
         if to == self.member {
             self.loopback.push_back(message);
             self.wake_at(0);
-        } else {
+        } else if !to.is_light() {
             self.effects.push(Effect::SendPeer { to, message });
         }
     }

@@ -34,12 +34,12 @@ impl InvalidData {
     }
 }
 
-/// Checks that `payers` are members, in increasing order.
+/// Checks that `payers` are members or light ids, in increasing order.
 pub(crate) fn check_payer_order(
     step: &Step,
     payers: impl Iterator<Item = AccountId> + Clone,
 ) -> Result<(), InvalidData> {
-    let is_valid = step.membership.registry.are_ordered_accounts(payers);
+    let is_valid = step.membership.registry.are_ordered_payers(payers);
     is_valid.then_some(()).ok_or(InvalidData::UNKNOWN_PAYERS)
 }
 

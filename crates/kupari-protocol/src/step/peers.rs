@@ -18,6 +18,10 @@ const FORWARDED_VERIFICATION_LIMITS: ShareLimits =
 /// Covers the delivery of a roster to a member, and the commit of its new accounts.
 pub(crate) const ADMISSION_GRACE_MS: u64 = 10_000;
 
+/// The same for the batches of light accounts: 17,000 per second in all.
+const LIGHT_VERIFICATION_LIMITS: ShareLimits =
+    ShareLimits { reserved_per_second: 300_000, reserved_burst: 2_000, spare_per_second: 400_000 };
+
 #[derive(Clone, Default)]
 struct Peer {
     is_in_committee: bool,
@@ -37,6 +41,7 @@ pub(crate) struct Peers {
     pub has_admissions: bool,
     pub verification_us: FairShare,
     forwarded_verification_us: FairShare,
+    light_verification_us: FairShare,
 }
 
 impl Peers {
@@ -47,6 +52,7 @@ impl Peers {
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
         let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
         Self {
+            light_verification_us: FairShare::new(LIGHT_VERIFICATION_LIMITS, peers.len()),
             member,
             peers,
             verification_us,
@@ -57,9 +63,13 @@ impl Peers {
         }
     }
 
-    /// Returns the allowances for verifying forwarded batches, or else those for any other message.
-    pub fn get_verification_share(&mut self, is_forwarded: bool) -> &mut FairShare {
-        if is_forwarded { &mut self.forwarded_verification_us } else { &mut self.verification_us }
+    /// Returns the allowances for verifying a forwarded batch of `forwarded_payer`, or else those for any other message.
+    pub fn get_verification_share(&mut self, forwarded_payer: Option<AccountId>) -> &mut FairShare {
+        match forwarded_payer {
+            Some(payer) if payer.is_light() => &mut self.light_verification_us,
+            Some(_) => &mut self.forwarded_verification_us,
+            None => &mut self.verification_us,
+        }
     }
 
     pub fn set_connected(&mut self, member: AccountId, is_connected: bool) {

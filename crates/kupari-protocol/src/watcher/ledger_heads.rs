@@ -3,13 +3,14 @@
 //! A view has only the index and the outflow of each head. That does not show whether a lock
 //! descends from the head, whether the two conflict, or which inflow the ledger counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{AccountId, Batch, Cut, CutEntry, MemberSet, Membership, Totals};
+use kupari_types::{AccountId, Batch, Cut, CutEntry, HeadIndexes, Totals};
 
 use super::SettlementState;
+use super::differences::Differences;
 
 /// The latest accepted head of each payer that this process has fetched.
 #[derive(Default)]
@@ -20,17 +21,15 @@ pub struct LedgerHeads {
 /// The payers whose accepted heads must be fetched first.
 #[derive(Debug, thiserror::Error)]
 #[error("the accepted heads of {} payers are missing", .0.len())]
-pub struct MissingHeads(MemberSet);
+pub struct MissingHeads(BTreeSet<AccountId>);
 
 impl MissingHeads {
     /// Returns the `head_indexes` of a query for these heads and for all that are ahead of `cut`.
-    pub(super) fn list_head_indexes(&self, cut: &Cut, view: &LedgerView) -> Vec<u64> {
-        let accounts = (0..).map(AccountId).zip(&view.accounts);
-        let indexes = accounts.map(|(payer, account)| match self.0.contains(payer) {
+    pub(super) fn list_head_indexes(&self, cut: &Cut, view: &LedgerView) -> HeadIndexes {
+        HeadIndexes::from_view(view, |payer, accepted_index| match self.0.contains(&payer) {
             true => 0,
-            false => cut.get_index(payer).min(account.accepted_index),
-        });
-        indexes.collect()
+            false => cut.get_index(payer).min(accepted_index),
+        })
     }
 }
 
@@ -88,33 +87,39 @@ impl LedgerHeads {
     /// omitted them, or they spend inflow that it cannot accept. The other heads merge solvently.
     pub fn find_unsettleable_payers(
         &self,
-        membership: &Membership,
         state: &impl SettlementState,
         view: &LedgerView,
-    ) -> Result<MemberSet, MissingHeads> {
-        let cut = state.cut();
+    ) -> Result<BTreeSet<AccountId>, MissingHeads> {
+        self.select_unsettleable_payers(state.cut(), view, &Differences::new(state.cut(), view))
+    }
+
+    pub(super) fn select_unsettleable_payers(
+        &self,
+        cut: &Cut,
+        view: &LedgerView,
+        differences: &Differences,
+    ) -> Result<BTreeSet<AccountId>, MissingHeads> {
         let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
+        let candidates = differences.iter_payers();
         self.require_heads(
             view,
-            membership.registry.accounts().filter(|&payer| !may_extend(cut, view, payer)),
+            candidates.clone().filter(|&payer| !may_extend(cut, view, payer)),
         )?;
-        let mut inflows =
-            Vec::from_iter(membership.registry.accounts().map(|payee| cut.get_inflow(payee)));
-        let empty_totals = Totals::new(membership);
-        let use_accepted_totals = |inflows: &mut [u128], payer| {
-            let entry = self.get_entry(view, payer);
-            let totals = entry.map_or(&empty_totals, |entry| &entry.totals);
-            for (inflow, payee) in inflows.iter_mut().zip(membership.registry.accounts()) {
-                let total = totals.get(payee);
-                *inflow =
-                    *inflow - u128::from(cut.get_totals(payer).get(payee)) + u128::from(total);
+        // Only the inflows that differ from those of `cut`.
+        let (mut inflows, empty_totals) = (BTreeMap::new(), Totals::default());
+        let use_accepted_totals = |inflows: &mut BTreeMap<AccountId, u128>, payer| {
+            let totals = self.get_entry(view, payer).map_or(&empty_totals, |entry| &entry.totals);
+            for (payee, [own_total, total]) in cut.get_totals(payer).list_differences(totals) {
+                let inflow = inflows.entry(payee).or_insert_with(|| cut.get_inflow(payee));
+                *inflow = *inflow - u128::from(own_total) + u128::from(total);
             }
         };
-        let mut payers = MemberSet::default();
-        for entry in membership.registry.accounts().filter_map(|payer| self.get_entry(view, payer))
-        {
+        let mut payers = BTreeSet::new();
+        for entry in candidates.clone().filter_map(|payer| self.get_entry(view, payer)) {
             let payer = entry.payer();
-            if is_ahead(payer) && cut.get_totals(payer).is_at_least(&entry.totals) {
+            if entry.head.header().compute_digest() == *cut.get_head_digest(payer)
+                || is_ahead(payer) && cut.get_totals(payer).is_at_least(&entry.totals)
+            {
                 continue;
             }
             use_accepted_totals(&mut inflows, payer);
@@ -122,16 +127,31 @@ impl LedgerHeads {
                 payers.insert(payer);
             }
         }
-        while let Some(payer) = membership.registry.accounts().find(|&payer| {
-            let limit = view.get_account(payer).compute_outflow_limit(inflows[payer.index()]);
-            is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
-        }) {
+        loop {
+            let insolvent_payers = Vec::from_iter(candidates.clone().filter(|&payer| {
+                let inflow = inflows.get(&payer).copied().unwrap_or_else(|| cut.get_inflow(payer));
+                cut.get_outflow(payer) > view.get_account(payer).compute_outflow_limit(inflow)
+                    && is_ahead(payer)
+                    && !payers.contains(&payer)
+            }));
+            if insolvent_payers.is_empty() {
+                return Ok(payers);
+            }
             // Any payee may become insolvent in turn, so one query fetches every head.
-            self.require_heads(view, membership.registry.accounts())?;
-            use_accepted_totals(&mut inflows, payer);
-            payers.insert(payer);
+            self.require_heads(view, candidates.clone())?;
+            insolvent_payers.iter().for_each(|&payer| use_accepted_totals(&mut inflows, payer));
+            payers.extend(insolvent_payers);
         }
-        Ok(payers)
+    }
+
+    /// Forgets the heads of light accounts that `cut` has reached, unless a seal still needs them.
+    pub(super) fn remove_reached_heads(&mut self, cut: &Cut, view: &LedgerView) {
+        let reached = self.entries.extract_if(AccountId::FIRST_LIGHT.., |&payer, entry| {
+            entry.head.header().index <= cut.get_index(payer)
+                && may_extend(cut, view, payer)
+                && view.get_account(payer).seal.is_none()
+        });
+        reached.for_each(drop);
     }
 
     fn get_entry(&self, view: &LedgerView, payer: AccountId) -> Option<&CutEntry> {
@@ -144,7 +164,7 @@ impl LedgerHeads {
         view: &LedgerView,
         payers: impl Iterator<Item = AccountId>,
     ) -> Result<(), MissingHeads> {
-        let missing = MemberSet::from_iter(payers.filter(|&payer| {
+        let missing = BTreeSet::from_iter(payers.filter(|&payer| {
             view.get_account(payer).accepted_index > 0 && self.get_entry(view, payer).is_none()
         }));
         if missing.is_empty() { Ok(()) } else { Err(MissingHeads(missing)) }

@@ -1,6 +1,8 @@
 //! Why saved payments are not being settled.
 
-use kupari_types::{MemberSet, Membership};
+use std::collections::BTreeSet;
+
+use kupari_types::{AccountId, Membership};
 
 /// What is wrong with a node's link to the ledger.
 #[derive(Clone, Debug)]
@@ -51,8 +53,11 @@ pub enum SettlementStall {
 
 impl SettlementStall {
     /// Returns the stall that names the unsettleable `payers`, if there are any.
-    pub fn from_unsettleable_payers(membership: &Membership, payers: &MemberSet) -> Option<Self> {
-        let names = Vec::from_iter(payers.iter().map(|payer| membership.registry.get_name(payer)));
+    pub fn from_unsettleable_payers(
+        membership: &Membership,
+        payers: &BTreeSet<AccountId>,
+    ) -> Option<Self> {
+        let names = Vec::from_iter(payers.iter().map(|&payer| membership.registry.get_name(payer)));
         (!names.is_empty()).then(|| Self::Unsettleable(names.join(", ")))
     }
 }

@@ -1,9 +1,12 @@
 //! Builds ledger transactions from one node's state. Offline tools use these functions too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kupari_types::ledger::{AccountView, FraudProof, LedgerView, Transaction};
-use kupari_types::{AccountId, Batch, Cut, MemberSet, Membership};
+use kupari_contract::{Limits, MAX_LIGHT_LOCK_COUNT, split_checkpoint};
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::{AccountView, FraudProof, LedgerView, LightLocks, Transaction};
+use kupari_types::{AccountId, Batch, Cut, Membership};
 
 use super::LedgerHeads;
 use crate::MemberState;
@@ -39,36 +42,34 @@ impl SettlementState for MemberState {
     }
 }
 
-/// Returns the part of the cut that is ahead of `view`, if there is one. The ledger merges all of
+/// Returns the [transactions](split_checkpoint) with the part of the cut that is ahead of `view`. The ledger merges all of
 /// it or nothing, so it leaves out the `unsettleable_payers`.
 pub fn create_checkpoint(
     membership: &Membership,
     state: &impl SettlementState,
     view: &LedgerView,
-    unsettleable_payers: &MemberSet,
-) -> Option<Transaction> {
+    unsettleable_payers: &BTreeSet<AccountId>,
+) -> Vec<Transaction> {
     let cut = state.cut();
-    let entries: Vec<_> = (membership.registry.accounts())
+    let entries: Vec<_> = (cut.iter_payers())
         .filter(|&payer| cut.get_index(payer) > view.get_account(payer).accepted_index)
-        .filter(|&payer| !unsettleable_payers.contains(payer))
+        .filter(|&payer| !unsettleable_payers.contains(&payer))
         .filter_map(|payer| cut.get_entry(payer))
         .collect();
-    (!entries.is_empty()).then_some(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
+    split_checkpoint(membership, entries)
 }
 
 /// Returns every head in `state`, for a restore of the ledger: the cut, and the heads that the ledger
 /// had accepted of unsettleable payers.
-pub(crate) fn create_whole_checkpoints(state: &MemberState) -> Vec<Transaction> {
+pub(crate) fn create_whole_checkpoints(
+    membership: &Membership,
+    state: &MemberState,
+) -> Vec<Transaction> {
     let cuts: [Vec<_>; 2] = [
-        (0..)
-            .map(AccountId)
-            .take(state.account_count())
-            .filter_map(|it| state.cut().get_entry(it))
-            .collect(),
+        state.cut().iter_payers().filter_map(|it| state.cut().get_entry(it)).collect(),
         state.accepted_heads().values().cloned().collect(),
     ];
-    let cuts = cuts.into_iter().filter(|entries| !entries.is_empty());
-    cuts.map(|entries| Transaction::SubmitCheckpoint { entries, locks: Vec::new() }).collect()
+    cuts.into_iter().flat_map(|entries| split_checkpoint(membership, entries)).collect()
 }
 
 /// Iterates over the evidence whose effect `view` does not show.
@@ -90,14 +91,46 @@ pub fn create_lock_submission(
     let (account, cut) = (view.get_account(payer), state.cut());
     let outflow_limit = account.seal.as_ref()?.outflow_limit;
     let is_head_missing = cut.get_index(payer) > account.accepted_index;
-    let head =
-        cut.get_entry(payer).filter(|_| is_head_missing && cut.get_outflow(payer) <= outflow_limit);
+    let head = cut.get_entry(payer).filter(|_| {
+        is_head_missing && cut.get_outflow(payer) <= outflow_limit && !is_head_large(cut, payer)
+    });
     let batches = list_missing_locks(state, view, heads, payer).to_vec();
     (head.is_some() || !batches.is_empty()).then_some(Transaction::SubmitLocks {
         payer,
         head,
         batches,
     })
+}
+
+/// Returns whether the head of a member has too many light payees to fit a transaction beside its locks.
+fn is_head_large(cut: &Cut, payer: AccountId) -> bool {
+    let commitments = cut.get_head(payer).and_then(|head| head.header().commitments);
+    !payer.is_light()
+        && commitments.is_some_and(|it| it.pair_count as usize > cut.account_count() + 1)
+}
+
+/// Joins the lock `submissions` of light accounts, as far as they fit one transaction. The others stay.
+pub fn join_light_submissions(
+    membership: &Membership,
+    submissions: &mut Vec<Transaction>,
+) -> Option<Transaction> {
+    let empty_bytes = Limits::compute_signed_size(&Transaction::SubmitLightLocks(Vec::new()));
+    let mut free_bytes = Limits::from_membership(membership).max_transaction_bytes - empty_bytes;
+    let fitting = submissions.extract_if(.., |transaction| {
+        matches!(transaction, Transaction::SubmitLocks { payer, .. } if payer.is_light())
+            && free_bytes
+                .checked_sub(get_encoded_size(transaction))
+                .map(|it| free_bytes = it)
+                .is_some()
+    });
+    let mut list = Vec::from_iter(fitting.take(MAX_LIGHT_LOCK_COUNT).filter_map(|it| match it {
+        Transaction::SubmitLocks { payer, head, batches } => {
+            Some(LightLocks { payer, head, batches })
+        }
+        _ => None,
+    }));
+    list.sort_by_key(|locks| locks.payer);
+    (!list.is_empty()).then_some(Transaction::SubmitLightLocks(list))
 }
 
 /// Returns whether a seal of `payer` lacks inflow that funds its head or its locks. The endorsers
@@ -112,7 +145,8 @@ pub(super) fn needs_checkpoint(
         let last_lock = list_missing_locks(state, view, heads, payer).last();
         let outflow =
             last_lock.map_or(state.cut().get_outflow(payer), |lock| lock.header().outflow);
-        outflow > seal.outflow_limit
+        let is_head_missing = state.cut().get_index(payer) > view.get_account(payer).accepted_index;
+        outflow > seal.outflow_limit || is_head_missing && is_head_large(state.cut(), payer)
     })
 }
 

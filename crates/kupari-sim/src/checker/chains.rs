@@ -6,8 +6,8 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::ledger::LedgerView;
 use kupari_types::{
-    AccountId, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, Membership, MerkleTree,
-    PaymentList,
+    AccountId, AccountMap, Batch, Certificate, Cut, CutEntry, Digest, Head, Header, Membership,
+    MerkleTree, PaymentList,
 };
 
 use crate::report::{Outcome, require, violation};
@@ -17,7 +17,7 @@ pub(crate) struct Chains {
     /// Its certificates are placeholders.
     cut: Cut,
     /// By payer and index. An index has two only if a seal has replaced a skip.
-    headers: Vec<BTreeMap<u64, Vec<Header>>>,
+    headers: AccountMap<BTreeMap<u64, Vec<Header>>>,
     /// By header digest: every batch seen, including those with wrong payments or signatures.
     batches: HashMap<Digest, Vec<Arc<Batch>>>,
     /// By header digest: the payee and amount of each payment that a node has batched.
@@ -25,7 +25,7 @@ pub(crate) struct Chains {
     /// By header digest: the head and totals after each certified header.
     entries: HashMap<Digest, CutEntry>,
     /// By payer and sequence number: the payee and the amount.
-    payments: Vec<BTreeMap<u64, (AccountId, u64)>>,
+    payments: AccountMap<BTreeMap<u64, (AccountId, u64)>>,
     /// By honest payer and amount: the sequence numbers. A client never uses an amount twice.
     sequences: HashMap<(AccountId, u64), Vec<u64>>,
 }
@@ -35,11 +35,11 @@ impl Chains {
         Self {
             membership: membership.clone(),
             cut: Cut::new(membership),
-            headers: vec![BTreeMap::new(); membership.registry.account_count()],
+            headers: vec![BTreeMap::new(); membership.registry.account_count()].into(),
             batches: HashMap::new(),
             details: HashMap::new(),
             entries: HashMap::new(),
-            payments: vec![BTreeMap::new(); membership.registry.account_count()],
+            payments: vec![BTreeMap::new(); membership.registry.account_count()].into(),
             sequences: HashMap::new(),
         }
     }
@@ -48,8 +48,8 @@ impl Chains {
     pub fn set_membership(&mut self, membership: &Arc<Membership>) {
         let account_count = membership.registry.account_count();
         self.cut.add_accounts(account_count, membership.config.network_id());
-        self.headers.resize(account_count, BTreeMap::new());
-        self.payments.resize(account_count, BTreeMap::new());
+        self.headers.members_mut().resize(account_count, BTreeMap::new());
+        self.payments.members_mut().resize(account_count, BTreeMap::new());
         self.membership = membership.clone();
     }
 
@@ -58,7 +58,7 @@ impl Chains {
     }
 
     pub fn get_payments(&self, payer: AccountId) -> &BTreeMap<u64, (AccountId, u64)> {
-        &self.payments[payer.index()]
+        &self.payments[payer]
     }
 
     /// Returns where the honest `payer` has paid `amount`.
@@ -67,7 +67,7 @@ impl Chains {
     }
 
     pub fn is_certified(&self, header: &Header) -> bool {
-        let chain = self.headers.get(header.payer.index());
+        let chain = self.headers.get(header.payer);
         chain
             .and_then(|chain| chain.get(&header.index))
             .is_some_and(|headers| headers.contains(header))
@@ -75,13 +75,13 @@ impl Chains {
 
     /// Returns whether a seal of `payer` has skipped `sequence`.
     pub fn is_skipped_by_seal(&self, payer: AccountId, sequence: u64) -> bool {
-        let mut seals = self.headers[payer.index()].values().flatten().filter(|it| it.is_seal());
+        let mut seals = self.headers[payer].values().flatten().filter(|it| it.is_seal());
         seals.any(|seal| (seal.first_sequence..seal.next_sequence()).contains(&sequence))
     }
 
     /// Iterates over the certified indexes of `payer`.
     pub fn iter_indexes(&self, payer: AccountId) -> impl DoubleEndedIterator<Item = u64> {
-        self.headers[payer.index()].keys().copied()
+        self.headers[payer].keys().copied()
     }
 
     pub fn observe_batches(&mut self, batches: &[Arc<Batch>]) {
@@ -163,9 +163,8 @@ impl Chains {
         let (root, digests) = self.list_uncertified(seal.previous);
         let mut cut = Cut::new(&self.membership);
         self.entries.get(&root).into_iter().for_each(|entry| _ = cut.merge_entry(entry));
-        let mut dropped = self.headers[payer.index()]
-            .range(cut.get_index(payer) + 1..)
-            .flat_map(|(_, headers)| headers);
+        let mut dropped =
+            self.headers[payer].range(cut.get_index(payer) + 1..).flat_map(|(_, headers)| headers);
         if let Some(header) = dropped.find(|header| !header.is_skip() && !header.is_seal()) {
             return Err(violation!(ConflictingCertificates, "a seal dropped {header:?}"));
         }
@@ -206,7 +205,7 @@ impl Chains {
 
     fn add_header(&mut self, header: &Header) {
         tracing::info!(?header, "certified");
-        self.headers[header.payer.index()].entry(header.index).or_default().push(header.clone());
+        self.headers[header.payer].entry(header.index).or_default().push(header.clone());
     }
 
     fn add_batch(&mut self, batch: &Batch, is_honest: bool) -> Outcome {
@@ -214,7 +213,7 @@ impl Chains {
         self.add_header(header);
         for (offset, (payee, amount)) in self.list_payments(batch)? {
             let sequence = header.first_sequence + offset;
-            self.payments[payer.index()].insert(sequence, (payee, amount));
+            self.payments[payer].insert(sequence, (payee, amount));
             let earlier = self.sequences.entry((payer, amount)).or_default();
             require!(
                 !is_honest || earlier.is_empty(),
@@ -242,7 +241,7 @@ impl Chains {
 
     /// Checks that the `cut` of `owner` has only certified heads and is solvent by itself.
     pub(super) fn check_cut(&self, cut: &Cut, ledger: &LedgerView, owner: &str) -> Outcome {
-        for payer in self.membership.registry.accounts().take(cut.account_count()) {
+        for payer in cut.iter_payers() {
             let Some(head) = cut.get_head(payer) else { continue };
             require!(
                 self.is_certified(head.header()),
@@ -261,13 +260,14 @@ impl Chains {
     }
 
     /// Returns each payee's inflow and outflow over the payments that `ledger` calls settled.
-    pub(super) fn compute_settled_flows(&self, ledger: &LedgerView) -> Vec<(u128, u128)> {
-        let mut flows = vec![(0, 0); self.membership.registry.account_count() + 1];
-        for (payer_index, account) in ledger.accounts.iter().enumerate() {
-            let settled = self.payments[payer_index].range(..account.settled_next_sequence);
+    pub(super) fn compute_settled_flows(&self, ledger: &LedgerView) -> AccountMap<(u128, u128)> {
+        let mut flows =
+            AccountMap::from(vec![(0, 0); self.membership.registry.account_count() + 1]);
+        for (payer, account) in ledger.iter_accounts() {
+            let settled = self.payments[payer].range(..account.settled_next_sequence);
             for (_, &(payee, amount)) in settled {
-                flows[payee.index()].0 += u128::from(amount);
-                flows[payer_index].1 += u128::from(amount);
+                flows[payee].0 += u128::from(amount);
+                flows[payer].1 += u128::from(amount);
             }
         }
         flows

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kupari_contract::{AuthenticatedTransaction, Contract};
+use kupari_contract::{AuthenticatedTransaction, Contract, split_checkpoint};
 use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryStore;
 use kupari_replication::Impairment;
 use kupari_types::encoding::encode;
-use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::{Digest, Header, MAX_LOCKED_HEADERS};
 use rand::seq::IndexedRandom;
@@ -164,16 +163,18 @@ impl Simulation {
             .map_err(|error| violation!(LoneSettlement, "unreadable log of {member}: {error}"))?;
         state
             .add_accounts(self.membership.roster().admitted(), self.membership.config.network_id());
-        let entries = self
-            .membership
-            .registry
-            .accounts()
-            .filter_map(|payer| state.cut().get_entry(payer))
-            .collect();
-        let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
-        let signed = self.sign_transaction(*member, checkpoint);
-        let transaction = AuthenticatedTransaction::new(&self.membership, signed)
-            .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))?;
+        let entries =
+            state.cut().iter_payers().filter_map(|it| state.cut().get_entry(it)).collect();
+        let authenticate = |transaction| {
+            AuthenticatedTransaction::new(
+                &self.membership,
+                self.sign_transaction(*member, transaction),
+            )
+            .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))
+        };
+        let transactions =
+            split_checkpoint(&self.membership, entries).into_iter().map(authenticate);
+        let transactions = transactions.collect::<Outcome<_>>()?;
         let contract_state = self.ledger.server.contract().state().clone();
         let mut contract = Contract::from_state(
             self.membership.clone(),
@@ -181,12 +182,13 @@ impl Simulation {
             contract_state,
             Vec::new(),
         );
-        let outcome = contract.execute_block(0, vec![transaction]).statuses.remove(0).outcome;
-        require!(
-            !matches!(outcome, TransactionOutcome::Rejected { .. }),
-            LoneSettlement,
-            "checkpoint of member {member}: {outcome:?}"
-        );
+        for status in contract.execute_block(0, transactions).statuses {
+            require!(
+                !matches!(status.outcome, TransactionOutcome::Rejected { .. }),
+                LoneSettlement,
+                "checkpoint of member {member}: {status:?}"
+            );
+        }
         Ok(())
     }
 }

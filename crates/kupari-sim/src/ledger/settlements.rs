@@ -6,7 +6,7 @@ use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_protocol::Input;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{SettledPair, Settlement, SettlementList};
-use kupari_types::{AccountId, Cut, Membership, Totals};
+use kupari_types::{AccountId, AccountMap, Cut, Totals};
 use rand::RngExt;
 
 use super::MAX_DELAY_MS;
@@ -16,24 +16,20 @@ use crate::simulation::{Event, Simulation};
 #[derive(Default)]
 pub(crate) struct Settlements {
     /// By checkpoint height, each payer's next sequence number and totals.
-    chains: BTreeMap<u64, Vec<(u64, Totals)>>,
+    chains: BTreeMap<u64, AccountMap<(u64, Totals)>>,
     /// By number.
     matured_cuts: BTreeMap<u64, MaturedCut>,
 }
 
 impl Settlements {
-    pub(super) fn record_block(
-        &mut self,
-        membership: &Membership,
-        executed: &ExecutedBlock,
-        accepted: &Cut,
-    ) {
+    pub(super) fn record_block(&mut self, executed: &ExecutedBlock, accepted: &Cut) {
         if executed.has_started_window {
-            let get_chain =
-                |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
+            let get_chain = |payer| {
+                (payer, (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone()))
+            };
             self.chains.insert(
                 executed.view.checkpoint_height,
-                membership.registry.accounts().map(get_chain).collect(),
+                accepted.iter_payers().map(get_chain).collect(),
             );
         }
         self.matured_cuts.extend(executed.matured.clone().map(|cut| (cut.block.number, cut)));

@@ -11,7 +11,7 @@ use kupari_protocol::message::{AggregationMessage, Objection};
 use kupari_protocol::{PeerMessage, SiblingMessage};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::fuzz_decoder;
-use kupari_types::{AccountId, Digest, MAX_MEMBER_COUNT};
+use kupari_types::{AccountId, Digest};
 
 use crate::Config;
 use crate::report::{Outcome, Violation};
@@ -80,8 +80,8 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
 
 /// Without the limit, a 16 MiB refusal would decode to more than 500 MiB.
 #[test]
-fn list_of_empty_items_is_limited_to_the_largest_committee() {
-    for (count, is_expected) in [(MAX_MEMBER_COUNT, true), (MAX_MEMBER_COUNT + 1, false)] {
+fn list_of_empty_items_is_limited_to_the_largest_bundle() {
+    for (count, is_expected) in [(4_096, true), (4_097, false)] {
         let objections = vec![Objection { payer: AccountId(0), conflict: None }; count];
         let message = PeerMessage::Aggregation(AggregationMessage::Refuse {
             root: Digest::default(),

@@ -248,7 +248,7 @@ fn payments_continue_if_the_ledger_fails_after_showing_an_epoch_to_half_the_memb
         simulation.ledger.is_down = true;
         while simulation.membership.epoch() < shown_epoch {
             simulation.ledger.is_down = false;
-            hosts.iter().for_each(|&host| simulation.send_ledger_update(host, &[]));
+            hosts.iter().for_each(|&host| simulation.send_ledger_update(host, None));
             simulation.run_for(700)?;
             simulation.ledger.disconnected_hosts.extend(&hosts);
             simulation.publish_block()?;

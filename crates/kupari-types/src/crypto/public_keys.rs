@@ -13,7 +13,7 @@ use rand::RngExt;
 use sha2::{Digest as _, Sha512};
 
 use super::{ENDORSEMENT_TAG, Endorsement, EndorsementKey, PublicKey, Signature, Verifier};
-use crate::{AccountId, Digest, GenesisError, KeyChange, MemberRecord, MemberSet};
+use crate::{AccountId, Digest, GenesisError, KeyChange, LightDirectory, MemberRecord, MemberSet};
 
 #[derive(Clone)]
 struct MemberKeys {
@@ -22,11 +22,13 @@ struct MemberKeys {
     endorsement_key: bls::PublicKey,
 }
 
+#[derive(Clone)]
 pub(crate) struct PublicKeys {
     /// By account. The placeholder has none, and nor has an account whose key is frozen.
     members: Vec<Option<MemberKeys>>,
     /// The sum of all endorsement keys, unless there is none.
     endorsement_key_sum: Option<bls::AggregatePublicKey>,
+    light: LightDirectory,
 }
 
 /// The negated generator of G2, which is the public key of the secret key -1.
@@ -70,11 +72,21 @@ impl PublicKeys {
 
     fn new(members: Vec<Option<MemberKeys>>) -> Self {
         let keys = members.iter().flatten().map(|keys| keys.endorsement_key);
-        Self { endorsement_key_sum: add_keys(keys.collect()), members }
+        Self { endorsement_key_sum: add_keys(keys.collect()), members, light: Default::default() }
     }
 
     fn find_keys(&self, account: AccountId) -> Option<&MemberKeys> {
         self.members.get(account.index())?.as_ref()
+    }
+
+    fn find_signing_key(&self, account: AccountId) -> Option<(PublicKey, &EdwardsPoint)> {
+        match self.find_keys(account) {
+            Some(keys) => Some((keys.signing_key, &keys.signing_point)),
+            None => Some((
+                self.light.get(account)?.signing_key,
+                self.light.find_signing_point(account)?,
+            )),
+        }
     }
 
     /// Returns the sum of the keys of `signers`, unless there is none or one is unknown. A quorum is
@@ -121,25 +133,20 @@ impl PublicKeys {
         let mut points = Vec::with_capacity(2 * items.len() + 1);
         let (mut base_scalar, mut key_scalars) = (Scalar::ZERO, BTreeMap::new());
         for (signer, message, signature) in items {
-            let keys = self.find_keys(*signer)?;
+            let (key, point) = self.find_signing_key(*signer)?;
             let (r_bytes, s_bytes) = (*signature.0.first_chunk()?, *signature.0.last_chunk()?);
             let s = Scalar::from_canonical_bytes(s_bytes).into_option()?;
-            let hash = Sha512::new_with_prefix(r_bytes).chain_update(keys.signing_key.0);
+            let hash = Sha512::new_with_prefix(r_bytes).chain_update(key.0);
             let k =
                 Scalar::from_bytes_mod_order_wide(&hash.chain_update(message.0).finalize().into());
             let z = Scalar::from(rng.random::<u64>() | 1);
             base_scalar -= z * s;
-            *key_scalars.entry(signer.index()).or_insert(Scalar::ZERO) += z * k;
+            key_scalars.entry(*signer).or_insert((Scalar::ZERO, point)).0 += z * k;
             scalars.push(z);
             points.push(CompressedEdwardsY(r_bytes).decompress()?);
         }
-        scalars.extend(key_scalars.values());
-        points.extend(
-            key_scalars
-                .keys()
-                .flat_map(|&index| &self.members[index])
-                .map(|keys| keys.signing_point),
-        );
+        scalars.extend(key_scalars.values().map(|(scalar, _)| scalar));
+        points.extend(key_scalars.values().map(|&(_, point)| point));
         scalars.push(base_scalar);
         points.push(ED25519_BASEPOINT_POINT);
         Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
@@ -149,7 +156,11 @@ impl PublicKeys {
 impl Verifier for PublicKeys {
     fn with_accounts(&self, records: &[Option<MemberRecord>]) -> Box<dyn Verifier> {
         let added = records.iter().map(|record| MemberKeys::decode(record.as_ref()?));
-        Box::new(Self::new(self.members.iter().cloned().chain(added).collect()))
+        Self::new(self.members.iter().cloned().chain(added).collect()).with_directory(&self.light)
+    }
+
+    fn with_directory(&self, directory: &LightDirectory) -> Box<dyn Verifier> {
+        Box::new(Self { light: directory.clone(), ..self.clone() })
     }
 
     fn with_keys(&self, changes: &[KeyChange]) -> Box<dyn Verifier> {
@@ -160,15 +171,15 @@ impl Verifier for PublicKeys {
                 *member = keys.and_then(|it| MemberKeys::new(it.signing_key, &it.endorsement_key));
             }
         }
-        Box::new(Self::new(members))
+        Self::new(members).with_directory(&self.light)
     }
 
     fn verify_signatures(&self, items: &[(AccountId, Digest, Signature)]) -> bool {
         match items {
             [] => true,
             [(signer, message, signature)] => self
-                .find_keys(*signer)
-                .is_some_and(|keys| keys.signing_key.verify(message, signature)),
+                .find_signing_key(*signer)
+                .is_some_and(|(key, _)| key.verify(message, signature)),
             _ => self
                 .compute_batch_residue(items)
                 .is_some_and(|residue| residue.mul_by_cofactor().is_identity()),

@@ -1,11 +1,12 @@
 //! Evidence that costs a member its bond.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Governance, LedgerView};
-use crate::{CertificateVerifier, CutEntry, CutError, Head, MemberSet, Membership, SignedHeader};
+use crate::{AccountId, CertificateVerifier, CutEntry, CutError, Head, Membership, SignedHeader};
 
 /// Evidence that costs a member its bond.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,10 +85,10 @@ impl FraudProof {
 
     /// Returns the members that the proof slashes if it is valid. Otherwise they may be out of
     /// range.
-    pub fn get_offenders(&self) -> MemberSet {
+    pub fn get_offenders(&self) -> BTreeSet<AccountId> {
         match self {
-            Self::DoubleSpend(headers) => MemberSet::from_iter([headers[0].header.payer]),
-            Self::ShrunkTotals(entries) => MemberSet::from_iter([entries[0].payer()]),
+            Self::DoubleSpend(headers) => BTreeSet::from([headers[0].header.payer]),
+            Self::ShrunkTotals(entries) => BTreeSet::from([entries[0].payer()]),
             Self::ConflictingCertificates([left, right]) => {
                 // With different parents the endorsers are not provably at fault: a certificate
                 // releases the locks that conflict with it, and an honest member then endorses the
@@ -126,10 +127,8 @@ impl FraudProof {
 
     /// Returns whether `view` already shows every effect of this proof, or the proof has expired.
     pub fn is_resolved(&self, view: &LedgerView) -> bool {
-        let is_slashed =
-            |index: usize| view.accounts.get(index).is_some_and(|account| account.is_slashed);
         self.is_expired(&view.governance)
             || (view.is_halted || !self.halts_payouts())
-                && self.get_offenders().iter().all(|member| is_slashed(member.index()))
+                && self.get_offenders().iter().all(|&it| view.get_account(it).is_slashed)
     }
 }

@@ -1,6 +1,6 @@
 //! The ledger's state of owners, votes, handovers and bonds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,7 +35,7 @@ pub struct Governance {
     /// By payer, the pending demands of that handover, with increasing indexes.
     pub demands: BTreeMap<AccountId, Vec<Demand>>,
     /// The payers whose seal a demand has started, and which has no deadline yet.
-    pub demanded_seals: MemberSet,
+    pub demanded_seals: BTreeSet<AccountId>,
     /// By payer with a reserve, the first epoch that was live when its seal ended.
     pub claim_epochs: BTreeMap<AccountId, Epoch>,
     /// By pair, the highest ballot that a witness has reported in a handover.

@@ -154,6 +154,10 @@ impl SignedOwnerRequest {
     /// Returns whether the signature is by the account's owner key in `governance`.
     pub fn verify(&self, membership: &Membership, governance: &Governance) -> bool {
         let (account, message) = (self.request.account, self.request.compute_digest(membership));
+        if let Some(record) = membership.registry.light().get(account) {
+            let verifier = membership.registry.verifier();
+            return verifier.verify_key_holder(record.owner_key, &message, &self.signature).is_ok();
+        }
         match governance.get_owner(account).key {
             Some(key) => key.verify(&message, &self.signature),
             None => {

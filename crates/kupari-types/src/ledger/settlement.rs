@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::LedgerStatement;
 use super::api::SettlementQuery;
-use crate::{AccountId, Digest, Domain, Totals};
+use crate::{AccountId, AccountMap, Digest, Domain, Totals};
 
 /// The largest number of settlements in one [`SettlementList`]: a page and its predecessor.
 pub const MAX_SETTLEMENT_LIMIT: u64 = 101;
@@ -77,15 +77,23 @@ pub struct SettledPair {
 
 impl SettledPair {
     /// Returns the [`Settlement::pairs`] of `member`, from each payer's next sequence number and totals.
-    pub fn list_from_chains(chains: &[(u64, Totals)], member: AccountId) -> Vec<Self> {
+    pub fn list_from_chains(
+        chains: &AccountMap<(u64, Totals)>,
+        member: AccountId,
+    ) -> AccountMap<Self> {
         let create_pair = |counterparty: AccountId| {
-            let sent = chains.get(member.index()).map_or(0, |(_, totals)| totals.get(counterparty));
-            let chain = chains.get(counterparty.index());
+            let sent = chains.get(member).map_or(0, |(_, totals)| totals.get(counterparty));
+            let chain = chains.get(counterparty);
             let (next_sequence, received) = chain
                 .map_or((0, 0), |(next_sequence, totals)| (*next_sequence, totals.get(member)));
             Self { next_sequence, received, sent }
         };
-        (0..=chains.len() as u32).map(AccountId).map(create_pair).collect()
+        let payees = chains.get(member).into_iter().flat_map(|(_, totals)| totals.iter());
+        let payers = chains.light().iter().filter(|(_, (_, totals))| totals.get(member) > 0);
+        let light =
+            payees.map(|(id, _)| id).filter(|id| id.is_light()).chain(payers.map(|(id, _)| id));
+        let ids = (0..=chains.members().len() as u32).map(AccountId).chain(light);
+        ids.map(|id| (id, create_pair(id))).collect()
     }
 }
 
@@ -96,14 +104,15 @@ pub struct Settlement {
     pub block: SettlementBlock,
     /// The member's account.
     pub account: SettledAccount,
-    /// One entry per member and then the ledger, or none if they were not requested.
-    pub pairs: Vec<SettledPair>,
+    /// One entry per member and then the ledger, and one per light account that the member has paid or been paid
+    /// by. None if they were not requested.
+    pub pairs: AccountMap<SettledPair>,
 }
 
 impl Settlement {
     /// Returns the first sequence number of `payer` that is not settled. It may have been admitted later.
     pub fn get_next_sequence(&self, payer: AccountId) -> u64 {
-        self.pairs.get(payer.index()).map_or(1, |pair| pair.next_sequence.max(1))
+        self.pairs.get(payer).map_or(1, |pair| pair.next_sequence.max(1))
     }
 
     /// Returns whether one chain can have both `earlier` and this settlement: no sum has decreased.
@@ -111,12 +120,17 @@ impl Settlement {
         let list_sums = |settlement: &Self| {
             let SettledAccount { deposited, received, sent, withdrawn, released, rewarded, .. } =
                 settlement.account;
-            let pair_sums = settlement.pairs.iter().flat_map(|pair| [pair.received, pair.sent]);
+            let pair_sums =
+                settlement.pairs.members().iter().flat_map(|pair| [pair.received, pair.sent]);
             let sums = [deposited, received, sent, withdrawn, released, rewarded];
             Vec::from_iter(sums.into_iter().chain(pair_sums.map(u128::from)))
         };
         let mut sums = list_sums(self).into_iter().zip(list_sums(earlier));
         self.account.bond <= earlier.account.bond
+            && earlier.pairs.light().iter().all(|(id, pair)| {
+                self.pairs.members().is_empty()
+                    || self.pairs[id].received >= pair.received && self.pairs[id].sent >= pair.sent
+            })
             && sums.all(|(sum, earlier_sum)| sum >= earlier_sum)
     }
 }

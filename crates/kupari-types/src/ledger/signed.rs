@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::api::TransactionStatus;
 use super::{LedgerView, Transaction};
 use crate::crypto::{Signature, Signer};
-use crate::{AccountId, Digest, Domain, Membership};
+use crate::{AccountId, Digest, Domain, LightDirectory, Membership};
 
 /// A [`Transaction`] as it is sent to the ledger.
 ///
@@ -105,6 +105,9 @@ pub trait LedgerStatement: BorshSerialize {
     fn compute_digest(&self, membership: &Membership) -> Digest {
         Digest::compute(Self::DOMAIN, &(membership.config.network_id(), self))
     }
+
+    /// Adds the records of light accounts in this verified value to `directory`.
+    fn update_directory(&self, _directory: &LightDirectory) {}
 }
 
 impl LedgerStatement for Block {
@@ -113,6 +116,20 @@ impl LedgerStatement for Block {
 
 impl LedgerStatement for LedgerView {
     const DOMAIN: Domain = Domain::LedgerView;
+
+    /// Covers the light accounts by their Merkle root, so only the changed ones are hashed again.
+    fn compute_digest(&self, membership: &Membership) -> Digest {
+        let network_id = membership.config.network_id();
+        if self.light.count() == 0 {
+            return Digest::compute(Self::DOMAIN, &(network_id, self));
+        }
+        let message = (network_id, self.omit_light_accounts(), self.light.compute_digest());
+        Digest::compute(Self::DOMAIN, &message)
+    }
+
+    fn update_directory(&self, directory: &LightDirectory) {
+        directory.insert_all(&self.light);
+    }
 }
 
 impl LedgerStatement for StatusAnswer {
@@ -145,7 +162,8 @@ impl<T: LedgerStatement> LedgerSigned<T> {
         self.signature
     }
 
-    /// Returns the value if the signature is valid for the genesis file's `ledger_key`.
+    /// Returns the value if the signature is valid for the genesis file's `ledger_key`. The directory of
+    /// `membership` then has its light accounts.
     pub fn verify(self, membership: &Membership) -> Option<T> {
         let digest = self.value.compute_digest(membership);
         membership
@@ -154,5 +172,6 @@ impl<T: LedgerStatement> LedgerSigned<T> {
             .ledger_key
             .verify(&digest, &self.signature)
             .then_some(self.value)
+            .inspect(|value| value.update_directory(membership.registry.light()))
     }
 }

@@ -1,26 +1,29 @@
 //! The bodies of `POST /v1/updates`, by which a node follows the ledger.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView};
+use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView, ViewChanges};
 use crate::crypto::Signature;
-use crate::{AccountId, Cut, CutEntry, Domain, Membership};
+use crate::encoding::get_encoded_size;
+use crate::{AccountId, Cut, CutEntry, Domain, HeadIndexes, Membership};
+
+const MAX_LIGHT_HEAD_BYTES: usize = 8 << 20;
 
 /// A request for the latest block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UpdateQuery {
     /// The latest block that the node has acted on.
     pub after: BlockId,
-    /// Whether the node has stored the view of `after`, and so can take [`SignedView::Unchanged`].
+    /// Whether the node has stored the view of `after`, and so can take a view relative to that.
     /// If not, `after` is from its member's state.
     pub has_view: bool,
     /// How long to wait for a block above `after`. With 0 the answer is the latest block.
     pub wait_ms: u64,
-    /// The index of each payer's head in the member's cut, in member order. Empty, unless the
-    /// answer must have the accepted heads above these.
-    pub head_indexes: Vec<u64>,
+    /// The index of each payer's head in the member's cut, if the answer must have the accepted heads above these.
+    pub head_indexes: Option<HeadIndexes>,
     /// The node's Unix time, against which the ledger checks its own clock.
     pub time_ms: u64,
 }
@@ -41,6 +44,8 @@ pub enum SignedView {
     Whole(Arc<LedgerSigned<LedgerView>>),
     /// All that differs from the earlier view, and the signature of the whole.
     Unchanged(BlockStamp, Signature),
+    /// The view without the light accounts that are as in the earlier view, and the signature of the whole.
+    Changed(Arc<ViewChanges>, Signature),
 }
 
 impl SignedView {
@@ -49,12 +54,20 @@ impl SignedView {
         Self::Unchanged(view.value.get_stamp(), view.signature)
     }
 
+    /// Returns `view` relative to the view of the block `earlier`.
+    pub fn create_changed(view: &LedgerSigned<LedgerView>, earlier: BlockId) -> Self {
+        Self::Changed(view.value.create_changes(earlier).into(), view.signature)
+    }
+
     /// Returns the whole view, unless that takes an `earlier` view and there is none.
     pub fn expand(&self, earlier: Option<&LedgerView>) -> Option<LedgerSigned<LedgerView>> {
         Some(match *self {
             Self::Whole(ref view) => LedgerSigned::clone(view),
             Self::Unchanged(stamp, signature) => {
                 LedgerSigned { value: earlier?.with_stamp(stamp), signature }
+            }
+            Self::Changed(ref changes, signature) => {
+                LedgerSigned { value: changes.expand(earlier?)?, signature }
             }
         })
     }
@@ -70,12 +83,54 @@ pub struct AcceptedHeads {
 }
 
 impl AcceptedHeads {
-    /// Selects the entries of the `accepted` cut of `block` that are above `head_indexes`, which has
-    /// at most one index per member.
-    pub fn select(block: BlockId, accepted: &Cut, head_indexes: &[u64]) -> Self {
-        let payers = (0..).map(AccountId).zip(head_indexes);
-        let ahead = payers.filter(|&(payer, &index)| accepted.get_index(payer) > index);
-        Self { block, entries: ahead.filter_map(|(payer, _)| accepted.get_entry(payer)).collect() }
+    /// Selects the entries of the `accepted` cut of `block` that are above `head_indexes`. Those of
+    /// light accounts end after about 8 MiB, and the caller asks again for the rest.
+    pub fn select(block: BlockId, accepted: &Cut, head_indexes: &HeadIndexes) -> Self {
+        let payers = head_indexes.iter_payers_ahead(accepted);
+        let mut byte_count = 0;
+        let entries = payers.filter_map(|payer| accepted.get_entry(payer)).take_while(|entry| {
+            let has_room = byte_count < MAX_LIGHT_HEAD_BYTES;
+            byte_count += if entry.payer().is_light() { get_encoded_size(entry) } else { 0 };
+            has_room
+        });
+        Self { block, entries: entries.collect() }
+    }
+}
+
+/// Joins the [`AcceptedHeads`] of successive answers from one chain.
+pub struct HeadCollector {
+    indexes: HeadIndexes,
+    entries: BTreeMap<AccountId, CutEntry>,
+}
+
+impl HeadCollector {
+    /// Collects the heads above `indexes`.
+    pub fn new(indexes: HeadIndexes) -> Self {
+        Self { indexes, entries: BTreeMap::new() }
+    }
+
+    /// Returns the `head_indexes` of the next query.
+    pub fn indexes(&self) -> &HeadIndexes {
+        &self.indexes
+    }
+
+    /// Takes the verified `entries` of the block of `view`. Returns all entries once no head of that block is missing.
+    pub fn add_page(&mut self, view: &LedgerView, entries: Vec<CutEntry>) -> Option<Vec<CutEntry>> {
+        let light_entries = entries.iter().filter(|entry| entry.payer().is_light());
+        let is_last = light_entries.map(get_encoded_size).sum::<usize>() < MAX_LIGHT_HEAD_BYTES;
+        self.indexes.raise_indexes(entries.iter().map(|it| (it.payer(), it.head.header().index)));
+        self.entries.extend(entries.into_iter().map(|entry| (entry.payer(), entry)));
+        let is_current =
+            |it: &CutEntry| it.head.header().index == view.get_account(it.payer()).accepted_index;
+        is_last
+            .then(|| std::mem::take(&mut self.entries).into_values().filter(is_current).collect())
+    }
+}
+
+impl LedgerSigned<LedgerView> {
+    /// Returns the id of the block, which is not verified.
+    pub fn get_block_id(&self) -> BlockId {
+        self.value.get_block_id()
     }
 }
 
@@ -95,7 +150,7 @@ impl LedgerStatement for AcceptedHeads {
     const DOMAIN: Domain = Domain::LedgerHeads;
 }
 
-/// The whole accepted cut of one block, as the ledger signed it. Nodes keep one for a restore.
+/// The accepted heads of all members in one block, as the ledger signed it. Nodes keep one for a restore.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedCut {
     /// The view of the block, which shows that `heads` omits nothing.
@@ -110,12 +165,13 @@ impl SignedCut {
         self.view.value.height
     }
 
-    /// Returns the view and the entries, if the ledger signed both and no accepted head is missing.
+    /// Returns the view and the entries, if the ledger signed both and no member's accepted head is missing.
     pub fn verify(self, membership: &Membership) -> Option<(LedgerView, Vec<CutEntry>)> {
         let view = self.view.verify(membership)?;
         let entries = self.heads.verify_entries(membership, &view)?;
         let head_count = view.accounts.iter().filter(|account| account.accepted_index > 0).count();
-        (entries.len() == head_count).then_some((view, entries))
+        let member_count = entries.iter().filter(|entry| !entry.payer().is_light()).count();
+        (member_count == head_count).then_some((view, entries))
     }
 }
 

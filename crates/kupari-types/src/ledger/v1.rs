@@ -79,6 +79,7 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
+            light: Default::default(),
             governance: Default::default(),
             legacy_suffix: Default::default(),
         }

@@ -1,12 +1,15 @@
 //! The public state of the ledger after one block.
 
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::v7::ViewSuffix;
-use super::{AccountStatus, AccountView, BlockId, Governance, Lineage, WalletTransfer};
+use super::{
+    AccountStatus, AccountView, BlockId, Governance, LightAccount, LightAccounts, LightChanges,
+    Lineage, WalletTransfer,
+};
 use crate::encoding::create_decode_error;
 use crate::{AccountId, Digest, MemberRecord, Membership};
 
@@ -14,6 +17,11 @@ use crate::{AccountId, Digest, MemberRecord, Membership};
 const HALTED_FLAG: u8 = 1;
 /// The view has a [`Governance`] other than the default, so the views of earlier releases keep their bytes.
 const GOVERNANCE_FLAG: u8 = 8;
+/// The view has light accounts.
+const LIGHT_FLAG: u8 = 16;
+
+/// Stands for a light account that a view lacks.
+static UNKNOWN_ACCOUNT: LazyLock<AccountView> = LazyLock::new(AccountView::default);
 
 /// The public state of the ledger after one block. A ledger that has lost both copies is rebuilt from
 /// this and the members' cuts.
@@ -43,6 +51,8 @@ pub struct LedgerView {
     pub recent_transfers: Vec<WalletTransfer>,
     /// The owners, the committees and their changes.
     pub governance: Arc<Governance>,
+    /// The light accounts, which are not in `accounts`.
+    pub light: LightAccounts,
     /// Empty, unless an earlier version signed the view.
     pub legacy_suffix: ViewSuffix,
 }
@@ -52,6 +62,7 @@ impl BorshSerialize for LedgerView {
         let has_governance = *self.governance != Governance::default();
         let flags = (u8::from(self.is_halted) * HALTED_FLAG)
             | (u8::from(has_governance) * GOVERNANCE_FLAG)
+            | (u8::from(self.light.count() > 0) * LIGHT_FLAG)
             | self.legacy_suffix.get_flags();
         (self.get_stamp(), self.checkpoint_height, self.settlement_count, flags)
             .serialize(writer)?;
@@ -59,6 +70,9 @@ impl BorshSerialize for LedgerView {
         (self.transfer_count, &self.recent_transfers).serialize(writer)?;
         if has_governance {
             self.governance.serialize(writer)?;
+        }
+        if self.light.count() > 0 {
+            self.light.serialize(writer)?;
         }
         self.legacy_suffix.write_fields(writer)
     }
@@ -74,7 +88,9 @@ impl BorshDeserialize for LedgerView {
         let governance: Option<Governance> = (flags & GOVERNANCE_FLAG != 0)
             .then(|| Governance::deserialize_reader(reader))
             .transpose()?;
-        if governance == Some(Governance::default()) {
+        let light = (flags & LIGHT_FLAG != 0).then(|| LightAccounts::deserialize_reader(reader));
+        let light = light.transpose()?;
+        if governance == Some(Governance::default()) || light == Some(LightAccounts::default()) {
             return Err(create_decode_error("a view has invalid flags"));
         }
         Ok(Self {
@@ -90,9 +106,10 @@ impl BorshDeserialize for LedgerView {
             transfer_count,
             recent_transfers,
             governance: governance.unwrap_or_default().into(),
+            light: light.unwrap_or_default(),
             legacy_suffix: ViewSuffix::read_fields(
                 reader,
-                flags & !(HALTED_FLAG | GOVERNANCE_FLAG),
+                flags & !(HALTED_FLAG | GOVERNANCE_FLAG | LIGHT_FLAG),
             )?,
         })
     }
@@ -106,8 +123,67 @@ pub struct BlockStamp {
     block_digest: Digest,
 }
 
+/// A view with only those light accounts that have changed since an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewChanges {
+    /// Has no light account.
+    view: LedgerView,
+    light: LightChanges,
+}
+
+impl ViewChanges {
+    /// Returns the number of changed light accounts.
+    pub fn count_accounts(&self) -> usize {
+        self.light.iter().count()
+    }
+
+    /// Returns the whole view, given the `earlier` one or a view between the two. With another, it returns
+    /// `None` or a view that the ledger has not signed.
+    pub fn expand(&self, earlier: &LedgerView) -> Option<LedgerView> {
+        Some(LedgerView { light: earlier.light.with_changes(&self.light)?, ..self.view.clone() })
+    }
+}
+
 impl LedgerView {
-    /// Iterates over the accounts that are closing or closed.
+    /// Returns this view relative to that of the block `earlier`.
+    pub fn create_changes(&self, earlier: BlockId) -> ViewChanges {
+        let changed = self.light.iter_changed(self.find_common_height(earlier));
+        let light = changed.map(|(account, entry)| (account, entry.clone())).collect();
+        ViewChanges { view: self.omit_light_accounts(), light }
+    }
+
+    pub(super) fn omit_light_accounts(&self) -> Self {
+        Self { light: LightAccounts::default(), ..self.clone() }
+    }
+
+    /// Returns a height up to which the chains of this view and of `block` are equal.
+    fn find_common_height(&self, block: BlockId) -> u64 {
+        if self.contains_block(block) { block.height } else { 0 }
+    }
+
+    /// Iterates over the members, and the light accounts that may differ in the view of the block `earlier`.
+    pub fn iter_changed_accounts(
+        &self,
+        earlier: BlockId,
+    ) -> impl Iterator<Item = (AccountId, &AccountView)> + Clone {
+        let light = self.light.iter_changed(self.find_common_height(earlier));
+        let members = (0..).map(AccountId).zip(&self.accounts);
+        members.chain(light.map(|(account, entry)| (account, &entry.account)))
+    }
+
+    /// Iterates over all members and light accounts, in increasing order.
+    pub fn iter_accounts(&self) -> impl Iterator<Item = (AccountId, &AccountView)> + Clone {
+        self.iter_changed_accounts(BlockId::default())
+    }
+
+    /// Iterates over the members and light accounts with a seal under way, in increasing order.
+    pub fn iter_sealing_accounts(&self) -> impl Iterator<Item = (AccountId, &AccountView)> + Clone {
+        let members = (0..).map(AccountId).zip(&self.accounts);
+        let light = self.light.iter_sealing().map(|account| (account, self.get_account(account)));
+        members.filter(|(_, account)| account.seal.is_some()).chain(light)
+    }
+
+    /// Iterates over the members whose accounts are closing or closed.
     pub fn iter_closed_accounts(&self) -> impl Iterator<Item = AccountId> {
         let accounts = (0..).map(AccountId).zip(&self.accounts);
         accounts.filter(|(_, account)| account.status != AccountStatus::Active).map(|(id, _)| id)
@@ -131,13 +207,19 @@ impl LedgerView {
             transfer_count: 0,
             recent_transfers: Vec::new(),
             governance: Arc::default(),
+            light: LightAccounts::default(),
             legacy_suffix: ViewSuffix::default(),
         }
     }
 
-    /// Returns the account of `member`, which must be in range.
-    pub fn get_account(&self, member: AccountId) -> &AccountView {
-        &self.accounts[member.index()]
+    /// Returns the state of `account`, which may be any id, if the view has it.
+    pub fn find_account(&self, account: AccountId) -> Option<&AccountView> {
+        self.accounts.get(account.index()).or_else(|| Some(&self.light.get(account)?.account))
+    }
+
+    /// Returns the state of `account`. One that the view lacks is closed, and has no funds.
+    pub fn get_account(&self, account: AccountId) -> &AccountView {
+        self.find_account(account).unwrap_or_else(|| &UNKNOWN_ACCOUNT)
     }
 
     /// Returns whether `generation` of `payer` has started, so that no later freeze can take its key.
@@ -149,6 +231,10 @@ impl LedgerView {
 
     /// Returns the bond of `member` if that has returned to its wallet, and 0 otherwise.
     pub fn get_returned_bond(&self, membership: &Membership, member: AccountId) -> u64 {
+        if let Some(entry) = self.light.get(member) {
+            let is_returned = !entry.account.is_slashed;
+            return u64::from(is_returned) * (entry.record.bond_minor - entry.account.bond);
+        }
         let is_returned = self.governance.roster.is_unbonded(member);
         if is_returned { membership.registry.get_record(member).bond_minor } else { 0 }
     }
@@ -183,7 +269,8 @@ impl LedgerView {
 
     /// Returns whether this view differs from `other` only in its [`BlockStamp`].
     pub fn has_same_state(&self, other: &Self) -> bool {
-        other.with_stamp(self.get_stamp()) == *self
+        other.omit_light_accounts().with_stamp(self.get_stamp()) == self.omit_light_accounts()
+            && other.light.compute_digest() == self.light.compute_digest()
     }
 
     /// Returns whether `block` is this view's block or an ancestor of it.
@@ -225,7 +312,20 @@ impl LedgerView {
         let key_changes = self.governance.roster.key_changes().iter();
         let new_changes = key_changes.skip(other.governance.roster.key_changes().len());
         let mut accounts = (0..).map(AccountId).zip(self.accounts.iter().zip(&other.accounts));
+        // No block of one chain reverts anything, so light accounts are compared only across a restore.
+        let mut other_light =
+            other.light.iter_changed(match self.contains_block(other.get_block_id()) {
+                true => u64::MAX,
+                false => 0,
+            });
+        let reverts_light_account = |(account, other): (_, &Arc<LightAccount>)| {
+            self.light.get(account).is_none_or(|own| {
+                let mut pairs = list_counters(&own.account).zip(list_counters(&other.account));
+                own.record != other.record || pairs.any(|(own, other)| own < other)
+            })
+        };
         counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
+            || other_light.any(reverts_light_account)
             || accounts.any(|(id, (account, other_account))| {
                 account.writer_record.ballot < other_account.writer_record.ballot
                     && new_changes.clone().all(|change| change.account != id)
@@ -234,7 +334,7 @@ impl LedgerView {
             || self.governance.first_bonded_epoch < other.governance.first_bonded_epoch
     }
 
-    /// Returns the number of seals that have ended, or that a restore has replaced.
+    /// Returns the number of members' seals that have ended, or that a restore has replaced.
     pub fn count_ended_seals(&self) -> u64 {
         let count_seals = |account: &AccountView| {
             u64::from(account.generation).saturating_sub(account.seal.is_some().into())

@@ -129,6 +129,7 @@ impl AccountRegistry {
     /// Iterates over every signing key that `account` has had, by version.
     pub fn iter_signing_keys(&self, account: AccountId) -> impl Iterator<Item = &PublicKey> {
         let first_key = self.find_record(account).map(|record| &record.signing_key);
+        let first_key = first_key.or_else(|| Some(&self.light().get(account)?.signing_key));
         first_key.into_iter().chain(self.iter_replacements(account).map(|keys| &keys.signing_key))
     }
 
@@ -136,7 +137,7 @@ impl AccountRegistry {
     pub fn find_signing_key(&self, account: AccountId) -> Option<&PublicKey> {
         match self.key_history().iter_changes(account).next_back() {
             Some(change) => change.keys.as_ref().map(|keys| &keys.signing_key),
-            None => self.find_record(account).map(|record| &record.signing_key),
+            None => self.iter_signing_keys(account).next(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::crypto::{SecretKeys, Signer};
+use crate::ledger::{LightApplication, LightRecord, get_min_light_bond};
 use crate::legacy::SortedPayments;
 use crate::{
     AccountId, Batch, Certificate, ChainTip, Currency, Cut, CutEntry, Digest, Domain, Generation,
@@ -69,6 +70,37 @@ impl TestNetwork {
         Self { membership: Arc::new(membership), ..self }
     }
 
+    /// Returns the node key of a light account.
+    pub fn create_light_keys(account: AccountId) -> Arc<SecretKeys> {
+        Arc::new(SecretKeys::from_seed(
+            &Digest::compute(Domain::KeyDerivation, &("node", account)).0,
+        ))
+    }
+
+    /// Returns the owner key of a light account.
+    pub fn create_light_owner_keys(account: AccountId) -> SecretKeys {
+        SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &("owner", account)).0)
+    }
+
+    /// Returns the application of `firm-N` for the light `account`, with `deposit` and the minimum bond.
+    pub fn create_application(&self, account: AccountId, deposit: u64) -> LightApplication {
+        let (node, owner) =
+            (Self::create_light_keys(account), Self::create_light_owner_keys(account));
+        let record = LightRecord {
+            name: format!("firm-{}", account.light_index().expect("a light id")),
+            signing_key: node.get_public_key(),
+            owner_key: owner.get_public_key(),
+            deposit_minor: deposit,
+            bond_minor: get_min_light_bond(self.membership.config.genesis()),
+        };
+        record.sign(&self.membership, &*node, &owner)
+    }
+
+    /// Returns the node key of a member or a light account.
+    pub fn get_keys(&self, account: AccountId) -> Arc<SecretKeys> {
+        self.keys.get(account.index()).cloned().unwrap_or_else(|| Self::create_light_keys(account))
+    }
+
     /// Returns this network with headers in format 2.
     pub fn with_legacy_headers(self) -> Self {
         Self { has_legacy_headers: true, ..self }
@@ -112,7 +144,7 @@ impl TestNetwork {
             [] => tip.create_skip_header(0, [0; 16]),
             _ => tip.create_payment_header(&list, Digest::default()).expect("valid totals"),
         };
-        Batch::new(header.sign(&self.membership, self.keys[payer.index()].as_ref()), list)
+        Batch::new(header.sign(&self.membership, self.get_keys(payer).as_ref()), list)
     }
 
     /// Extends the opened chain of `payer` in `cut` by a certified batch with ids and texts, and returns
@@ -144,7 +176,7 @@ impl TestNetwork {
 
     /// Signs a `header` without payments.
     pub fn sign_batch(&self, header: Header) -> Batch {
-        let keys = self.keys[header.payer.index()].as_ref();
+        let keys = &*self.get_keys(header.payer);
         Batch::new(header.sign(&self.membership, keys), PaymentList::default())
     }
 

@@ -145,7 +145,7 @@ fn invalid_rows_are_rejected() {
         (vec![(2, 2, 1)], Some(InvalidPayments)),
         (vec![(1, 1, 1)], Some(InvalidPayments)),
         (vec![(65_535, 1, 1)], Some(InvalidPayments)),
-        (vec![(100_001, 1, 1)], Some(UnknownPayee)),
+        (vec![(65_536 + (1 << 20), 1, 1)], Some(UnknownPayee)),
         (vec![(2, MAX_PAYMENTS, u64::MAX - 15)], None),
         (vec![(2, 1, u64::MAX - 14)], Some(InvalidTotals)),
         (vec![(2, MAX_PAYMENTS, 1 << 40), (3, 1, 1)], Some(InvalidPayments)),

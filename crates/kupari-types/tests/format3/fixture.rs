@@ -10,7 +10,8 @@ pub const PAYER: AccountId = AccountId(1);
 pub const NETWORK_ID: Digest = Digest([7; 32]);
 pub const NONCE: [u8; 16] = *b"0123456789abcdef";
 const BLOCK_HEIGHT: u64 = 20;
-const MAX_PAYEE: usize = 100_000;
+/// The payees from 65,536 on are light accounts.
+const MAX_PAYEE: usize = 65_534;
 
 pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 1_000));
 

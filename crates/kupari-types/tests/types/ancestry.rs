@@ -59,5 +59,8 @@ fn conflict_through_descendants_slashes_no_endorser() {
     let sibling = Arc::clone(cut.get_head(PAYER).unwrap());
     let proof = FraudProof::ConflictingCertificates([create_ancestor(&network, 5).head, sibling]);
     assert!(proof.verify(&network.membership, &mut create_verifier(&network)).is_ok());
-    assert_eq!(proof.get_offenders(), MemberSet::from_iter([PAYER]));
+    assert_eq!(
+        proof.get_offenders().into_iter().collect::<MemberSet>(),
+        MemberSet::from_iter([PAYER])
+    );
 }

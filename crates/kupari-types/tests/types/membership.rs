@@ -10,6 +10,10 @@ use crate::fixture::create_network;
 struct RejectingVerifier;
 
 impl Verifier for RejectingVerifier {
+    fn with_directory(&self, _: &kupari_types::LightDirectory) -> Box<dyn Verifier> {
+        Box::new(Self)
+    }
+
     fn with_accounts(&self, _: &[Option<kupari_types::MemberRecord>]) -> Box<dyn Verifier> {
         Box::new(Self)
     }

@@ -165,6 +165,6 @@ async fn submit_proofs(
     let names = offenders
         .iter()
         .flat_map(|members| members.iter())
-        .map(|member| membership.registry.get_name(member).to_owned());
+        .map(|&member| membership.registry.get_name(member).to_owned());
     Ok(Report { slashed: names.collect(), ..Report::default() })
 }

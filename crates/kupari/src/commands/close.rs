@@ -65,13 +65,13 @@ pub(super) async fn submit_stored_cut(
 async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup, state: &MemberState) -> Result<()> {
     let (membership, state) = &session.extend_state(setup, state).await?;
     let (view, heads) = session.get_view_and_heads().await?;
-    let payers = heads.find_unsettleable_payers(membership, state, &view)?;
-    if let Some(checkpoint) = create_checkpoint(membership, state, &view, &payers) {
+    let payers = heads.find_unsettleable_payers(state, &view)?;
+    for checkpoint in create_checkpoint(membership, state, &view, &payers) {
         session.execute_transaction(&checkpoint).await?;
     }
     let account = view.get_account(setup.member);
     ensure!(
-        !payers.contains(setup.member)
+        !payers.contains(&setup.member)
             || account.closing_height.is_some()
             || state.cut().get_index(setup.member) <= account.accepted_index,
         "closing would drop saved payments of this member, because the ledger has omitted inflow \

@@ -1,5 +1,6 @@
 //! `kupari settle`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,9 +10,11 @@ use kupari_client::NodeClient;
 use kupari_contract::compute_max_maturity_height;
 use kupari_node::Setup;
 use kupari_protocol::MemberState;
-use kupari_protocol::watcher::{SettlementStall, create_checkpoint, create_lock_submission};
+use kupari_protocol::watcher::{
+    SettlementStall, create_checkpoint, create_lock_submission, join_light_submissions,
+};
 use kupari_types::ledger::LedgerView;
-use kupari_types::{MemberSet, Membership};
+use kupari_types::{AccountId, Membership};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
@@ -138,15 +141,19 @@ async fn submit_state(
     session: &LedgerSession<'_>,
     membership: &Membership,
     state: &MemberState,
-) -> Result<(Arc<LedgerView>, MemberSet)> {
+) -> Result<(Arc<LedgerView>, BTreeSet<AccountId>)> {
     for _ in 0..MAX_ROUND_COUNT {
         let (view, heads) = session.get_view_and_heads().await?;
-        let payers = heads.find_unsettleable_payers(membership, state, &view)?;
-        let mut transactions = Vec::from_iter(create_checkpoint(membership, state, &view, &payers));
-        let mut members = Vec::from_iter(membership.registry.accounts());
+        let payers = heads.find_unsettleable_payers(state, &view)?;
+        let mut transactions = create_checkpoint(membership, state, &view, &payers);
+        let mut members = Vec::from_iter(view.iter_sealing_accounts().map(|(payer, _)| payer));
         members.sort_by_key(|&payer| Some(view.get_account(payer).seal.as_ref()?.start_height));
         let create_locks = |payer| create_lock_submission(state, &view, &heads, payer);
-        transactions.extend(members.into_iter().filter_map(create_locks));
+        let mut submissions = Vec::from_iter(members.into_iter().filter_map(create_locks));
+        let light_submissions = Vec::from_iter(std::iter::from_fn(|| {
+            join_light_submissions(membership, &mut submissions)
+        }));
+        transactions.extend(submissions.into_iter().chain(light_submissions));
         if transactions.is_empty() {
             return Ok((view, payers));
         }

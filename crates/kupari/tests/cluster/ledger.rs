@@ -3,6 +3,7 @@
 mod accounts;
 mod closing;
 mod evidence;
+mod light_accounts;
 mod link;
 mod mirror;
 mod process;

@@ -67,7 +67,7 @@ impl Fixture {
                 let _ = lane.push(spammer, create_transaction(spammer, spam, spam_bytes));
             }
             let _ = lane.push(HONEST, honest.clone());
-            let selection = lane.select_transactions(&view);
+            let selection = lane.select_transactions(&view, &mut LaneBudget::new());
             let block_bytes: usize = selection.iter().map(|selected| selected.byte_count).sum();
             assert!(block_bytes <= CHECKPOINT_LANE_BYTES);
             selection.iter().filter(|selected| selected.id == honest.id).count()

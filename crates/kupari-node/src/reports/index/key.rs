@@ -13,9 +13,15 @@ use crate::reports::Topic;
 const VALUE_BITS: u32 = 38;
 /// The bits of a key that a posting has.
 const POSTING_BITS: u32 = VALUE_BITS + 2;
-/// Fits every member and the ledger.
+/// Fits every member and the ledger. Light accounts share the remaining values.
 const MEMBER_BITS: u32 = 11;
 const _: () = assert!(kupari_types::MAX_MEMBER_COUNT < 1 << MEMBER_BITS);
+
+fn get_party_value(account: AccountId) -> u64 {
+    let first_value = kupari_types::MAX_MEMBER_COUNT + 1;
+    let fold_index = |index| first_value + index % ((1 << MEMBER_BITS) - first_value);
+    account.light_index().map_or(account.index(), fold_index) as u64
+}
 
 /// Selects the entries with a payment that has some property. Keys may collide, so a reader
 /// checks the payments themselves. Texts are simplified, so the keys of a text's
@@ -58,7 +64,7 @@ impl Key {
 
     pub fn from_party(class: Class, counterparty: AccountId) -> Self {
         let class_index = Class::ALL.iter().take_while(|&&other| other != class).count() as u64;
-        Self::new(0, class_index << MEMBER_BITS | u64::from(counterparty.0))
+        Self::new(0, class_index << MEMBER_BITS | get_party_value(counterparty))
     }
 
     /// Returns the keys of `class` with `counterparty`, or with any.
@@ -90,6 +96,6 @@ impl Key {
 
     /// Returns the key of the late details of the batch `header`.
     pub fn from_late_batch(header: &Header) -> Self {
-        Self::new(3, header.index << MEMBER_BITS | u64::from(header.payer.0))
+        Self::new(3, header.index << MEMBER_BITS | get_party_value(header.payer))
     }
 }

@@ -118,11 +118,11 @@ impl Filter {
         &self,
         (segment_index, segment): (usize, &Segment),
         lookups: &[Lookup<'_>],
-        settled_next_sequences: &[u64],
+        settled_next_sequences: &kupari_types::AccountMap<u64>,
     ) -> io::Result<Vec<u64>> {
         let summary = &segment.summary;
         let has_status = |(payer, sequences): &(AccountId, Range<u64>)| {
-            let settled_end = settled_next_sequences.get(payer.index()).copied().unwrap_or(1);
+            let settled_end = settled_next_sequences.get(*payer).copied().unwrap_or(1).max(1);
             match self.status {
                 Some(PaymentStatus::Settled) => sequences.start < settled_end,
                 _ => sequences.end > settled_end,

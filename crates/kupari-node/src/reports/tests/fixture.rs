@@ -255,9 +255,10 @@ impl Fixture {
                 .settled_pairs
                 .iter()
                 .map(|pair| pair.next_sequence)
-                .collect(),
-            received_totals: self.pairs.iter().map(|pair| pair.received).collect(),
-            sent_totals: self.pairs.iter().map(|pair| pair.sent).collect(),
+                .collect::<Vec<_>>()
+                .into(),
+            received_totals: self.pairs.iter().map(|pair| pair.received).collect::<Vec<_>>().into(),
+            sent_totals: self.pairs.iter().map(|pair| pair.sent).collect::<Vec<_>>().into(),
             ..Listing::default()
         }
     }
@@ -350,7 +351,7 @@ impl Fixture {
         let (time_ms, block_digest) = (self.time_ms, Digest::default());
         let block =
             SettlementBlock { number, height: number, time_ms, block_digest, checkpoint_height: 0 };
-        let closing = Settlement { block, account, pairs: self.pairs.clone() };
+        let closing = Settlement { block, account, pairs: self.pairs.clone().into() };
         let opening = self.statements.last().map(|previous| previous.closing.clone());
         let statement = Statement { member: MEMBER, opening, closing };
         self.append_entry(HistoryBody::Statement(Box::new(statement.clone())), Vec::new());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Digest, MemberSet, SignedHeader};
+use kupari_types::{AccountId, AccountSet, Digest, MemberSet, SignedHeader};
 
 use crate::aggregation::shares::ShareCollector;
 use crate::chain::Chain;
@@ -30,13 +30,13 @@ pub(super) struct BundleRound {
     pub deadline_ms: Option<u64>,
     pub shares: ShareCollector,
     /// By member, the payers whose batches it has said that it cannot endorse.
-    objected_payers: BTreeMap<AccountId, MemberSet>,
+    objected_payers: BTreeMap<AccountId, AccountSet>,
     refusers: MemberSet,
     refusal_counts: BTreeMap<AccountId, usize>,
     /// The payers against which an honest member must have an objection.
     pub proven_payers: BTreeMap<AccountId, Option<SignedHeader>>,
     /// The payers that became suspects when the round was late.
-    pub suspected_payers: MemberSet,
+    pub suspected_payers: AccountSet,
 }
 
 impl BundleRound {
@@ -53,7 +53,7 @@ impl BundleRound {
             refusers: MemberSet::default(),
             refusal_counts: BTreeMap::new(),
             proven_payers: BTreeMap::new(),
-            suspected_payers: MemberSet::default(),
+            suspected_payers: AccountSet::default(),
         }
     }
 
@@ -66,7 +66,7 @@ impl BundleRound {
     }
 
     /// Iterates over the members that have objected and not endorsed, with the payers that they named.
-    pub fn iter_objections(&self) -> impl Iterator<Item = (AccountId, &MemberSet)> {
+    pub fn iter_objections(&self) -> impl Iterator<Item = (AccountId, &AccountSet)> {
         let objections = self.objected_payers.iter().map(|(&member, payers)| (member, payers));
         objections.filter(|&(member, _)| !self.shares.has_share(member))
     }

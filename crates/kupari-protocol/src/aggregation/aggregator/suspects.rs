@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use kupari_types::{AccountId, MemberSet};
+use kupari_types::{AccountId, AccountSet};
 
 use crate::chain::pacemaker::Pacemaker;
 use crate::step::Step;
@@ -42,14 +42,14 @@ impl Suspects {
         &mut self,
         step: &Step,
         pacemaker: &Pacemaker,
-        mut objections: Vec<(AccountId, &MemberSet)>,
-    ) -> MemberSet {
+        mut objections: Vec<(AccountId, &AccountSet)>,
+    ) -> AccountSet {
         objections.sort_by_key(|(member, payers)| {
             (self.followed_counts.get(member).copied(), payers.len())
         });
-        let mut excluded = MemberSet::default();
+        let mut excluded = AccountSet::default();
         for (member, payers) in objections {
-            let union = MemberSet::from_iter(excluded.iter().chain(payers.iter()));
+            let union = AccountSet::from_iter(excluded.iter().chain(payers.iter()));
             if union.len() <= step.membership.committee.fault_tolerance() {
                 excluded = union;
                 *self.followed_counts.entry(member).or_default() += 1;
@@ -59,7 +59,7 @@ impl Suspects {
         excluded
     }
 
-    pub fn exclude_payers(&mut self, step: &Step, pacemaker: &Pacemaker, payers: &MemberSet) {
+    pub fn exclude_payers(&mut self, step: &Step, pacemaker: &Pacemaker, payers: &AccountSet) {
         let now_ms = step.now_ms();
         self.exclusions.retain(|_, exclusion| now_ms < exclusion.until_ms + MAX_EXCLUSION_MS);
         for payer in payers.iter() {
@@ -75,7 +75,7 @@ impl Suspects {
     }
 
     /// Ends the exclusion of `payers`, because their round has got its quorum after all.
-    pub fn release_payers(&mut self, payers: &MemberSet) {
+    pub fn release_payers(&mut self, payers: &AccountSet) {
         self.exclusions.retain(|&payer, _| !payers.contains(payer));
     }
 }

@@ -61,7 +61,7 @@ fn unproven_objection_reduces_a_bundle_only_once_it_has_blocked_the_quorum_for_a
     let batches = Vec::from([own_payer, blocking_payer].map(create_skip));
     aggregator.start_round(&mut step, &pacemaker, Bundle { batches }.into(), None);
     let root = aggregator.rounds[0].root;
-    aggregator.handle_deferral(objector, &root, &MemberSet::from_iter([blocking_payer]));
+    aggregator.handle_deferral(objector, &root, &AccountSet::from_iter([blocking_payer]));
     for member in [own_payer, signer] {
         aggregator.handle_endorsement(&step, member, &root, 0, Endorsement([0; 48]));
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, MemberSet, MerkleTree};
+use kupari_types::{AccountId, AccountSet, Batch, MerkleTree};
 
 use super::{FETCH_GRACE_MS, MAX_REDUCTION_COUNT};
 use crate::aggregation::ranking::Ranking;
@@ -83,7 +83,7 @@ impl HeldBundle {
     ) -> Result<Option<Self>, InvalidData> {
         let Some(count) = self.remaining_reduction_count.checked_sub(1) else { return Ok(None) };
         self.remaining_reduction_count = count;
-        let payers = MemberSet::from_iter(omitted.iter().map(|objection| objection.payer));
+        let payers = AccountSet::from_iter(omitted.iter().map(|objection| objection.payer));
         let reduced = self.bundle.omit_payers(&payers);
         if !(1..self.bundle.batches.len()).contains(&reduced.batches.len()) {
             return Err(InvalidData("reduction omits all batches or none"));

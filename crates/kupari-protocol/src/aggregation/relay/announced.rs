@@ -112,7 +112,7 @@ fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(Accou
     let chains = batches.chunk_by(|left, right| left.1.payer() == right.1.payer());
     let heads = chains.clone().map(|chain| (chain[0].1.payer(), chain[0].0.saturating_sub(1)));
     let is_valid = batches.len() <= MAX_BUNDLE_BATCHES
-        && step.membership.registry.are_ordered_accounts(heads.clone().map(|(payer, _)| payer))
+        && step.membership.registry.are_ordered_payers(heads.clone().map(|(payer, _)| payer))
         && chains.clone().all(|chain| chain.len() <= MAX_LOCKED_HEADERS);
     is_valid.then(|| {
         heads.filter(|&(payer, index)| index > step.state().get_locked_index(payer)).collect()

@@ -220,6 +220,6 @@ fn members_on_different_branches_find_the_first_conflicting_certificates() {
             }));
         }
         let mut proofs = fixtures.iter().flat_map(|fixture| fixture.step.state().iter_evidence());
-        assert!(proofs.any(|proof| proof.get_offenders().contains(PEER)), "lengths {lengths:?}");
+        assert!(proofs.any(|proof| proof.get_offenders().contains(&PEER)), "lengths {lengths:?}");
     }
 }

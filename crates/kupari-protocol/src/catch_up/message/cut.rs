@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::encoding::decode_member_list;
-use kupari_types::ledger::{LedgerSigned, LedgerView};
-use kupari_types::{CutEntry, Head, PaymentList};
+use kupari_types::ledger::SignedView;
+use kupari_types::{CutEntry, Head, HeadIndexes, PaymentList};
 
 /// Asks for the part of the receiver's cut that the sender lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutRequest {
-    /// The indexes of the sender's heads, in member order.
-    #[borsh(deserialize_with = "decode_member_list")]
-    pub indexes: Vec<u64>,
+    /// The indexes of the sender's heads.
+    pub indexes: HeadIndexes,
     /// How much of an answer the sender's link can take.
     pub scope: CutScope,
     /// The height of the sender's ledger view, if it asks for a later one.
@@ -34,10 +32,9 @@ pub enum CutScope {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutUpdate {
     /// Payers whose missing batches the sender no longer has.
-    #[borsh(deserialize_with = "decode_member_list")]
     pub entries: Vec<CutEntry>,
     /// The missing batches of the other payers, in index order for each.
     pub batches: Vec<(Arc<Head>, PaymentList)>,
     /// The sender's ledger view, if that is above the request's `view_height`.
-    pub view: Option<Box<LedgerSigned<LedgerView>>>,
+    pub view: Option<SignedView>,
 }

@@ -38,7 +38,9 @@ pub(crate) fn note_unfunded_heads(
         // The member endorses only what its cut funds, so it has lost that cut.
         if head.certified.certificate.signers.contains(step.member)
             && !state.is_rollback_reported()
-            && !state.abstention().is_some_and(|it| it.covers(state.cut(), header.payer))
+            && !state
+                .abstention()
+                .is_some_and(|it| it.covers(state.cut(), state.ledger(), header.payer))
             && state.get_locked_chain(header.payer).find_prefix(&header.compute_digest()).is_none()
         {
             step.record(ChainRecord::ReportRollback);

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode_bounded_list;
-use kupari_types::{AccountId, Batch, Digest, Domain, Header, MemberSet, MerkleTree, SignedHeader};
+use kupari_types::{
+    AccountId, AccountSet, Batch, Digest, Domain, Header, MerkleTree, SignedHeader,
+};
 
 use crate::safety::iter_chains;
 
@@ -58,7 +60,7 @@ impl Bundle {
     }
 
     /// Returns the bundle without the batches of the `omitted` payers.
-    pub fn omit_payers(&self, omitted: &MemberSet) -> Self {
+    pub fn omit_payers(&self, omitted: &AccountSet) -> Self {
         let kept = self.batches.iter().filter(|batch| !omitted.contains(batch.header().payer));
         Self { batches: kept.cloned().collect() }
     }

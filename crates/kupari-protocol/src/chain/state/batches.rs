@@ -57,10 +57,9 @@ impl MemberState {
         update_cut: impl FnOnce(&mut Cut),
     ) {
         let (header, payer) = (head.header(), head.header().payer);
-        let was_abstaining = self
-            .chain
-            .abstention
-            .is_some_and(|abstention| abstention.covers(&self.chain.cut, payer));
+        let was_abstaining = self.chain.abstention.is_some_and(|abstention| {
+            abstention.covers(&self.chain.cut, &self.chain.ledger, payer)
+        });
         let is_known_seal = header.outflow == self.chain.cut.get_outflow(payer)
             && matches!(header.body, HeaderBody::Seal { previous_index } if previous_index <= self.chain.cut.get_index(payer));
         let is_locked =
@@ -81,12 +80,14 @@ impl MemberState {
         let (header, digest) =
             (head.header(), *self.chain.cut.get_head_digest(head.header().payer));
         // A share on such a header may be from before the rollback that the member abstains for.
-        let is_abstaining = self
-            .chain
-            .abstention
-            .is_some_and(|abstention| abstention.covers(&self.chain.cut, header.payer));
-        let chain = &mut self.chain.locks[header.payer.index()];
+        let is_abstaining = self.chain.abstention.is_some_and(|abstention| {
+            abstention.covers(&self.chain.cut, &self.chain.ledger, header.payer)
+        });
+        let chain = &mut self.chain.locks[header.payer];
         let released = chain.release(header, &digest);
+        if header.payer.is_light() && chain.batches.is_empty() {
+            self.chain.locked_light_payers.remove(&header.payer);
+        }
         // A version 1 header ends no abstention, and its endorsers may have recovered their locks from peers.
         if !header.is_version_1() {
             if was_abstaining {

@@ -6,7 +6,7 @@ use crate::api::MissingRange;
 use crate::history::totals::{FeedTotals, Summand};
 use crate::message::Direction;
 use crate::state::MemberState;
-use kupari_types::AccountId;
+use kupari_types::{AccountId, AccountMap};
 
 /// The part of one pair's certified total, in one direction, that the history accounts for.
 ///
@@ -84,26 +84,82 @@ impl MemberState {
     }
 
     pub(crate) fn get_coverage(&self, direction: Direction, counterparty: AccountId) -> &Coverage {
-        match direction {
-            Direction::Incoming => &self.chain.incoming[counterparty.index()],
-            Direction::Outgoing => &self.chain.outgoing[counterparty.index()],
+        &self.get_coverages(direction)[counterparty]
+    }
+
+    /// Changes the coverage of `counterparty` by `update`, which must not lower its total.
+    pub(crate) fn update_coverage(
+        &mut self,
+        direction: Direction,
+        counterparty: AccountId,
+        update: impl FnOnce(&mut Coverage),
+    ) {
+        let coverage = match direction {
+            Direction::Incoming => &mut self.chain.incoming[counterparty],
+            Direction::Outgoing => &mut self.chain.outgoing[counterparty],
+        };
+        let old_total = coverage.total;
+        update(coverage);
+        if counterparty.is_light() {
+            self.chain.light_coverage_sums[direction as usize] +=
+                u128::from(coverage.total - old_total);
         }
+    }
+
+    /// Returns the coverage of every counterparty in `direction`.
+    pub(crate) fn get_coverages(&self, direction: Direction) -> &AccountMap<Coverage> {
+        match direction {
+            Direction::Incoming => &self.chain.incoming,
+            Direction::Outgoing => &self.chain.outgoing,
+        }
+    }
+
+    fn iter_members(&self, direction: Direction) -> impl Iterator<Item = AccountId> + use<> {
+        (0..).map(AccountId).take(self.get_coverages(direction).members().len())
     }
 
     /// Returns the sum of all saved payments in `direction` that are not in the history.
     pub(crate) fn sum_uncovered(&self, direction: Direction) -> i128 {
-        let count = match direction {
-            Direction::Incoming => self.chain.incoming.len(),
-            Direction::Outgoing => self.chain.outgoing.len(),
+        let amounts =
+            self.iter_members(direction).map(|it| self.get_uncovered_amount(direction, it));
+        amounts.map(i128::from).sum::<i128>() + self.sum_uncovered_light(direction) as i128
+    }
+
+    /// Like [`MemberState::sum_uncovered`], for light counterparties alone. It does not visit them.
+    pub(crate) fn sum_uncovered_light(&self, direction: Direction) -> u128 {
+        let total = match direction {
+            Direction::Incoming => self.chain.cut.get_inflow(self.member),
+            Direction::Outgoing => self.chain.cut.get_outflow(self.member),
         };
-        let counterparties = (0..).map(AccountId).take(count);
-        counterparties.map(|other| i128::from(self.get_uncovered_amount(direction, other))).sum()
+        let pairs = self.iter_members(direction).map(|it| self.get_pair(direction, it));
+        let totals =
+            pairs.map(|[payer, payee]| u128::from(self.chain.cut.get_totals(payer).get(payee)));
+        total.saturating_sub(
+            totals.sum::<u128>() + self.chain.light_coverage_sums[direction as usize],
+        )
+    }
+
+    /// Returns the light counterparties with saved payments in `direction` that are not in the history. If there
+    /// is one, this visits every light payer or payee.
+    pub(crate) fn list_uncovered_light(&self, direction: Direction) -> Vec<AccountId> {
+        let cut = &self.chain.cut;
+        let mut ids: Vec<_> = match direction {
+            _ if self.sum_uncovered_light(direction) == 0 => return Vec::new(),
+            Direction::Incoming => cut.iter_light_payers(AccountId::FIRST_LIGHT).collect(),
+            Direction::Outgoing => {
+                cut.get_totals(self.member).iter().map(|(payee, _)| payee).collect()
+            }
+        };
+        ids.retain(|&id| id.is_light() && self.get_uncovered_amount(direction, id) > 0);
+        ids
     }
 
     /// Returns whether the history has every saved payment to the member.
     pub(crate) fn is_inflow_covered(&self) -> bool {
-        let totals = self.chain.incoming.iter().map(|coverage| u128::from(coverage.total));
-        totals.sum::<u128>() == self.chain.cut.get_inflow(self.member)
+        let totals =
+            self.chain.incoming.members().iter().map(|coverage| u128::from(coverage.total));
+        totals.sum::<u128>() + self.chain.light_coverage_sums[Direction::Incoming as usize]
+            == self.chain.cut.get_inflow(self.member)
     }
 
     /// Returns the sum of the saved payments with `counterparty` that are not in the history.
@@ -119,12 +175,12 @@ impl MemberState {
 
     /// Returns the totals at the end of the history.
     pub(crate) fn compute_feed_totals(&self) -> FeedTotals {
-        let mut totals = FeedTotals::new(self.chain.outgoing.len());
+        let mut totals = FeedTotals::new(self.chain.outgoing.members().len());
         for (direction, coverages) in [
             (Direction::Incoming, &self.chain.incoming),
             (Direction::Outgoing, &self.chain.outgoing),
         ] {
-            for (counterparty, coverage) in (0..).map(AccountId).zip(coverages) {
+            for (counterparty, coverage) in coverages.iter() {
                 totals.add_summand(Summand { direction, counterparty, amount: coverage.total });
             }
         }

@@ -4,6 +4,7 @@
 //! the first to implicate endorsers, which bounds their memory.
 
 use std::mem::discriminant;
+use std::ops::Range;
 
 use kupari_types::ledger::FraudProof;
 use kupari_types::{AccountId, Batch, Head};
@@ -15,9 +16,7 @@ impl MemberState {
     pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
         let payer = get_offending_payer(proof);
         let is_equivalent = |other: &FraudProof| {
-            get_offending_payer(other) == payer
-                && discriminant(other) == discriminant(proof)
-                && rank_proof(other) >= rank_proof(proof)
+            discriminant(other) == discriminant(proof) && rank_proof(other) >= rank_proof(proof)
         };
         // A freeze may yet take the key of a generation that has not started.
         let is_key_known = match proof {
@@ -29,17 +28,24 @@ impl MemberState {
         is_key_known
             && (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
             && !proof.is_expired(&self.chain.ledger.governance)
-            && !self.chain.evidence.iter().any(is_equivalent)
+            && !self.chain.evidence[self.find_evidence(payer)].iter().any(is_equivalent)
     }
 
     /// Returns whether the member holds a proof against `payer`.
     pub(crate) fn has_evidence_against(&self, payer: AccountId) -> bool {
-        self.chain.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
+        !self.find_evidence(payer).is_empty()
+    }
+
+    fn find_evidence(&self, payer: AccountId) -> Range<usize> {
+        let evidence = &self.chain.evidence;
+        evidence.partition_point(|proof| get_offending_payer(proof) < payer)
+            ..evidence.partition_point(|proof| get_offending_payer(proof) <= payer)
     }
 
     pub(crate) fn keep_evidence(&mut self, proof: FraudProof) {
         if self.is_new_evidence(&proof) {
-            self.chain.evidence.push(proof);
+            let index = self.find_evidence(get_offending_payer(&proof)).end;
+            self.chain.evidence.insert(index, proof);
         }
     }
 
@@ -62,7 +68,7 @@ impl MemberState {
 /// Returns whether `proof` slashes an endorser, and whether it slashes the payer.
 fn rank_proof(proof: &FraudProof) -> (bool, bool) {
     let (offenders, payer) = (proof.get_offenders(), get_offending_payer(proof));
-    (offenders.iter().any(|member| member != payer), offenders.contains(payer))
+    (offenders.iter().any(|&member| member != payer), offenders.contains(&payer))
 }
 
 fn get_offending_payer(proof: &FraudProof) -> AccountId {

@@ -1,6 +1,6 @@
 //! The part of the state on which the member's endorsements and reports depend.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
@@ -34,25 +34,29 @@ impl MemberState {
 
     /// Returns the batch after the head of `payer`, if the member may have endorsed one.
     pub fn get_lock(&self, payer: AccountId) -> Option<&Arc<Batch>> {
-        self.chain.locks[payer.index()].batches.first()
+        self.chain.locks[payer].batches.first()
     }
 
     pub(crate) fn find_lock(&self, payer: AccountId, index: u64) -> Option<&Arc<Batch>> {
-        self.chain.locks[payer.index()].batches.iter().find(|lock| lock.header().index == index)
+        self.chain.locks[payer].batches.iter().find(|lock| lock.header().index == index)
     }
 
     /// Returns the index of the last lock on `payer`, or else of its head.
     pub(crate) fn get_locked_index(&self, payer: AccountId) -> u64 {
-        self.chain.cut.get_index(payer) + self.chain.locks[payer.index()].batches.len() as u64
+        self.chain.cut.get_index(payer) + self.chain.locks[payer].batches.len() as u64
+    }
+
+    pub(crate) fn locked_light_payers(&self) -> &BTreeSet<AccountId> {
+        &self.chain.locked_light_payers
     }
 
     pub(crate) fn get_locked_chain(&self, payer: AccountId) -> &LockedChain {
-        &self.chain.locks[payer.index()]
+        &self.chain.locks[payer]
     }
 
     /// Returns the highest header of `payer` among the locks and the head, unless that is a seal.
     pub(crate) fn find_latest_header(&self, payer: AccountId) -> Option<SignedHeader> {
-        match self.chain.locks.get(payer.index())?.batches.last() {
+        match self.chain.locks.get(payer)?.batches.last() {
             Some(lock) => Some(lock.signed().clone()),
             None => self
                 .chain
@@ -64,7 +68,7 @@ impl MemberState {
     }
 
     pub(crate) fn get_locked_tip(&self, payer: AccountId) -> ChainTip<'_> {
-        let locks = self.chain.locks[payer.index()].batches.iter();
+        let locks = self.chain.locks[payer].batches.iter();
         self.chain.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
     }
 
@@ -84,19 +88,19 @@ impl MemberState {
         }
     }
 
-    /// Iterates over the payers with an active account on which the member abstains.
+    /// Iterates over the members with an active account on which the member abstains.
     pub fn iter_abstained_payers(&self) -> impl Iterator<Item = AccountId> {
-        (0..).map(AccountId).take(self.chain.locks.len()).filter(|&payer| {
-            self.chain
-                .abstention
-                .is_some_and(|abstention| abstention.covers(&self.chain.cut, payer))
-                && self.chain.ledger.get_account(payer).status == AccountStatus::Active
+        (0..).map(AccountId).take(self.chain.cut.account_count()).filter(|&payer| {
+            self.chain.abstention.is_some_and(|abstention| {
+                abstention.covers(&self.chain.cut, &self.chain.ledger, payer)
+            }) && self.chain.ledger.get_account(payer).status == AccountStatus::Active
         })
     }
 
     /// Notes that the member may have forgotten what it endorsed at the indexes that are certified.
     pub(crate) fn raise_floors(&mut self) {
-        for (payer, chain) in (0..).map(AccountId).zip(&mut self.chain.locks) {
+        for payer in self.chain.cut.iter_payers() {
+            let chain = &mut self.chain.locks[payer];
             chain.floor = chain.floor.max(self.chain.cut.get_index(payer));
         }
     }
@@ -107,10 +111,8 @@ impl MemberState {
 
     pub(crate) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {
         for signed in headers {
-            self.chain.locks[signed.header.payer.index()]
-                .overtaken
-                .take_if(|lock| **lock == *signed);
+            self.chain.locks[signed.header.payer].overtaken.take_if(|lock| **lock == *signed);
         }
-        self.chain.released_headers.push_headers(self.chain.locks.len(), headers);
+        self.chain.released_headers.push_headers(self.chain.cut.account_count(), headers);
     }
 }

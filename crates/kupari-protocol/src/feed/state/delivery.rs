@@ -10,12 +10,13 @@ use crate::state::{Coverage, HistorySink, MemberState, Stage};
 impl MemberState {
     pub(crate) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
         let payer = receipt.payer();
-        let certified_totals = self.chain.cut.get_totals(payer);
-        let coverage = &mut self.chain.incoming[payer.index()];
-        extend_coverage(coverage, receipt, certified_totals);
-        if receipt.remittances.is_none() {
-            coverage.widen_hole(receipt.get_sequences().start);
-        }
+        let certified_totals = &self.chain.cut.get_totals(payer).clone();
+        self.update_coverage(Direction::Incoming, payer, |coverage| {
+            extend_coverage(coverage, receipt, certified_totals);
+            if receipt.remittances.is_none() {
+                coverage.widen_hole(receipt.get_sequences().start);
+            }
+        });
         history.push_received(self.time_ms, receipt);
         if receipt.has_only_sum() {
             let range = MissingRange { counterparty: payer, ..MissingRange::from_sent(receipt) };
@@ -24,8 +25,10 @@ impl MemberState {
     }
 
     pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
-        let certified_totals = self.chain.cut.get_totals(self.member);
-        extend_coverage(&mut self.chain.outgoing[receipt.payee.index()], receipt, certified_totals);
+        let certified_totals = &self.chain.cut.get_totals(self.member).clone();
+        self.update_coverage(Direction::Outgoing, receipt.payee, |coverage| {
+            extend_coverage(coverage, receipt, certified_totals)
+        });
         for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
             if let Some((payment, Stage::Queued(queue_index))) =
                 self.payments.outbox.find(&remittance.id)
@@ -48,17 +51,13 @@ impl MemberState {
         range: MissingRange,
         history: &mut HistorySink<'_>,
     ) {
+        self.update_coverage(direction, range.counterparty, |coverage| coverage.skip_range(&range));
         match direction {
             Direction::Incoming => {
-                let coverage = &mut self.chain.incoming[range.counterparty.index()];
-                coverage.skip_range(&range);
-                coverage.widen_hole(range.first_sequence);
+                self.chain.incoming[range.counterparty].widen_hole(range.first_sequence);
                 history.push(self.time_ms, || HistoryBody::Missing(range));
             }
-            Direction::Outgoing => {
-                self.chain.outgoing[range.counterparty.index()].skip_range(&range);
-                self.add_unrecovered(range);
-            }
+            Direction::Outgoing => self.add_unrecovered(range),
         }
     }
 
@@ -83,22 +82,24 @@ impl MemberState {
 
     /// Returns whether that holds for the next such payment of `payer`.
     pub(crate) fn may_repeat_next_event(&self, payer: AccountId) -> bool {
-        let total = self.chain.incoming[payer.index()].total;
+        let total = self.chain.incoming[payer].total;
         self.may_repeat_events()
-            && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total < limit)
+            && (self.feed.repeatable_totals.members().is_empty()
+                || self.feed.repeatable_totals.get(payer).is_none_or(|&limit| total < limit))
     }
 
     /// Returns whether `FeedRecord::LimitRepeatableEvents` is due.
     pub(crate) fn needs_repeatable_totals(&self) -> bool {
         self.may_repeat_events()
             && self.chain.recovery.is_none()
-            && self.feed.repeatable_totals.is_empty()
+            && self.feed.repeatable_totals.members().is_empty()
     }
 
     pub(crate) fn limit_repeatable_events(&mut self) {
-        let payers = (0..).map(AccountId).take(self.chain.incoming.len());
+        let cut = &self.chain.cut;
+        let totals = cut.iter_payers().map(|payer| (payer, cut.get_totals(payer).get(self.member)));
         self.feed.repeatable_totals =
-            payers.map(|payer| self.chain.cut.get_totals(payer).get(self.member)).collect();
+            totals.filter(|&(payer, total)| total > 0 || !payer.is_light()).collect();
     }
 }
 

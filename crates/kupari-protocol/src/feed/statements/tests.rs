@@ -20,7 +20,7 @@ fn create_settlement(number: u64, sent: u64) -> Settlement {
     Settlement {
         block: SettlementBlock { number, height, time_ms: 0, block_digest, checkpoint_height: 0 },
         account: SettledAccount { sent: sent.into(), ..Default::default() },
-        pairs: vec![SettledPair { next_sequence: sent, ..Default::default() }],
+        pairs: vec![SettledPair { next_sequence: sent, ..Default::default() }].into(),
     }
 }
 

@@ -147,13 +147,13 @@ impl Fixture {
                 self.network.membership.registry.accounts().map(|payer| (payer, 9)).collect(),
             )),
             PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
-                indexes: indexes.clone(),
+                indexes: indexes.clone().into(),
                 scope: CutScope::Full,
                 view_height: None,
             })),
             PeerMessage::CatchUp(CatchUpMessage::LockQuery {
                 nonce: 0,
-                indexes,
+                indexes: indexes.into(),
                 failure_end: Default::default(),
             }),
             PeerMessage::CatchUp(CatchUpMessage::Audit(Arc::new(
@@ -182,8 +182,11 @@ impl Fixture {
         let mut cut = Cut::new(&self.network.membership);
         let bundle = Bundle { batches: vec![self.network.pay(&mut cut, honest_peer, &[]).into()] };
         let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
-        let request =
-            CutRequest { indexes: vec![0; MEMBER_COUNT], scope: CutScope::Full, view_height: None };
+        let request = CutRequest {
+            indexes: vec![0; MEMBER_COUNT].into(),
+            scope: CutScope::Full,
+            view_height: None,
+        };
         let mut sequences = sequences.cycle();
         VALIDATED_COUNT.set(0);
         for round in 0..REPEAT_COUNT {

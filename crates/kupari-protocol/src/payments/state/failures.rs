@@ -27,7 +27,7 @@ impl MemberState {
     }
 
     pub(crate) fn get_failure_capacity(&self) -> usize {
-        compute_failure_capacity(self.chain.locks.len())
+        compute_failure_capacity(self.chain.cut.account_count())
     }
 
     pub(crate) fn backed_up_failure_count(&self) -> u64 {

@@ -91,8 +91,10 @@ impl MemberState {
             || self.payments.reconciliation_indexes.contains_key(&payee)
     }
 
-    fn iter_payees(&self) -> impl Iterator<Item = AccountId> {
-        (0..).map(AccountId).take(self.chain.outgoing.len())
+    /// Omits the light accounts whose payments are all in the history.
+    pub(crate) fn iter_payees(&self) -> impl Iterator<Item = AccountId> {
+        let members = (0..).map(AccountId).take(self.chain.outgoing.members().len());
+        members.chain(self.list_uncovered_light(Outgoing))
     }
 
     fn iter_unrecovered_payees(&self) -> impl Iterator<Item = AccountId> {

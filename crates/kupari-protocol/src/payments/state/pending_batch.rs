@@ -3,6 +3,7 @@
 use kupari_types::{Head, PaymentList};
 
 use crate::history::SentBatch;
+use crate::message::Direction;
 use crate::state::{HistorySink, MemberState};
 
 impl MemberState {
@@ -67,11 +68,9 @@ impl MemberState {
         for (_, payment) in &batch.payments {
             let (payee, amount) = (payment.request.payee, payment.request.amount);
             let certified_total = self.chain.cut.get_totals(self.member).get(payee);
-            self.chain.outgoing[payee.index()].extend(
-                batch.header.next_sequence(),
-                amount,
-                certified_total,
-            );
+            self.update_coverage(Direction::Outgoing, payee, |coverage| {
+                coverage.extend(batch.header.next_sequence(), amount, certified_total)
+            });
         }
         if !batch.payments.is_empty() {
             history.push_sent(self.time_ms, || {

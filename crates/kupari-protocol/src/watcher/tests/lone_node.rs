@@ -109,7 +109,7 @@ fn payment_that_a_seal_omitted_stops_only_the_payments_that_it_funds() {
     fixture.run_blocks(3 * INTERVAL_BLOCKS);
     let outflows = fixture.ledger.view().accounts.iter().map(|account| account.accepted_outflow);
     assert_eq!((Vec::from_iter(outflows), fixture.submission_count), (vec![0, 0, 0, 5, 0], 1));
-    let payers = MemberSet::from_iter([PAYER, PAYEE, second_payee]);
+    let payers = BTreeSet::from_iter([PAYER, PAYEE, second_payee]);
     let expected = SettlementStall::from_unsettleable_payers(&fixture.network.membership, &payers);
     assert_eq!(fixture.find_stall(), expected);
 }

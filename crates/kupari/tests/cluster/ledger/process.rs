@@ -92,7 +92,7 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
     let address = cluster.ledger_url().trim_start_matches("http://");
     let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
     let request = "POST /v1/transactions HTTP/1.1\r\nhost: ledger\r\nconnection: close\r\n\
-                   content-length: 800000\r\n\r\n";
+                   content-length: 6400000\r\n\r\n";
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).await.unwrap();
