@@ -25,6 +25,8 @@ So the file's text is still in memory while it is validated, and the memory stil
 These are single runs of release builds on a shared machine whose load average was between 50 and 90, so the wall times show little. A repeat no longer submits the rows that its check shows as saved.
 Paying first took more CPU time, because a sorted table had replaced the hash map of fingerprints: its binary search was 38% of a dry run's samples. The table has had an index of buckets since.
 
+One payee is the worst case for the duplicate rule. A dry run of a million such rows, under a limit of 1 GiB, took 481 MB as CSV (509 MB while the table still grew by doubling), and 490 MB as 222 MB of pain.001.
+
 ## Abnormal files
 
 - One CSV row of commas takes 8 bytes for each of its own. The reader now stops after 4 MiB of one row.

@@ -28,6 +28,18 @@ If it hears both siblings and neither can take over, the history is lost. The no
 - **A pair.** The voter could not replace its sibling, but its vote would stop that sibling from resuming alone after a restart. The vote would add a way to fail and remove none.
 - **Readiness and `in_sync_count`** still wait for the whole history. Operators' scripts use them to decide when the next node may be wiped.
 
+## Measurements
+
+A follower of an idle trio on a devnet was wiped and restarted, twice at each size. The times run from the start of `kupari devnet restart`, with a release build, on a machine with a load average above 80.
+
+| History | Until `vouched` | Until the copy was complete |
+|---|---|---|
+| 38 MB | 0.6 s, 0.2 s | 3.3 s, 2.0 s |
+| 283 MB | 0.2 s, 0.5 s | 8.4 s, 9.3 s |
+
+The network had been offered 1.2 and 9.6 million payments, of which this member sent half. The vote does not depend on the history, but 100 million payments were not run.
+The copy takes about 32 MB/s, which is far below the disk and the link: the node fetches one page at a time, and decodes and indexes it on the protocol thread.
+
 ## Tests
 
 The random simulator runs never produced such a node in 600 seeds, because their logs are shorter than the 1 MiB that a leader retains. With that limit lowered to 3 KB, small pages and more empty disks,

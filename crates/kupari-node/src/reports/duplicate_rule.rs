@@ -238,11 +238,14 @@ pub fn find_file_duplicates(rows: &[impl FileRow]) -> HashMap<usize, (Criterion,
     };
     let mut duplicates = HashMap::new();
     for group in grouped_positions.chunk_by(|a, b| a.0 == b.0).filter(|group| group.len() > 1) {
-        let recorded = FingerprintTable::from_iter(group.iter().flat_map(|&(_, position)| {
-            list_probes(position, Side::Record)
-                .into_iter()
-                .map(move |probe| (probe.fingerprint, position))
-        }));
+        let recorded = FingerprintTable::new(
+            group.len(),
+            group.iter().flat_map(|&(_, position)| {
+                list_probes(position, Side::Record)
+                    .into_iter()
+                    .map(move |probe| (probe.fingerprint, position))
+            }),
+        );
         for &(_, position) in group {
             let index = rows[position].index();
             let matches = list_probes(position, Side::Probe).into_iter().filter_map(|probe| {

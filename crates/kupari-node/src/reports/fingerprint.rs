@@ -67,14 +67,18 @@ pub(super) struct FingerprintTable {
 }
 
 const ENTRIES_PER_BUCKET: usize = 8;
+const MAX_USUAL_FINGERPRINTS_PER_ROW: usize = 10;
 
 fn get_bucket(hash: u64, bucket_count: usize) -> usize {
     ((u128::from(hash) * bucket_count as u128) >> u64::BITS) as usize
 }
 
-impl FromIterator<(Fingerprint, usize)> for FingerprintTable {
-    fn from_iter<I: IntoIterator<Item = (Fingerprint, usize)>>(entries: I) -> Self {
-        let mut entries = Vec::from_iter(entries);
+impl FingerprintTable {
+    /// `source` has the fingerprints of `row_count` rows.
+    pub fn new(row_count: usize, source: impl Iterator<Item = (Fingerprint, usize)>) -> Self {
+        // Unused capacity takes no memory, but growth takes twice the size during its copy.
+        let mut entries = Vec::with_capacity(row_count * MAX_USUAL_FINGERPRINTS_PER_ROW);
+        entries.extend(source);
         entries.sort_unstable_by_key(|&(fingerprint, position)| {
             (fingerprint.hash, fingerprint.mask, position)
         });
@@ -87,9 +91,7 @@ impl FromIterator<(Fingerprint, usize)> for FingerprintTable {
         bucket_starts.resize(bucket_count + 1, entries.len());
         Self { entries, bucket_starts }
     }
-}
 
-impl FingerprintTable {
     /// Returns the lowest position whose fingerprint matches `fingerprint`.
     pub fn find_first_match(&self, fingerprint: Fingerprint) -> Option<usize> {
         let bucket = get_bucket(fingerprint.hash, self.bucket_starts.len() - 1);

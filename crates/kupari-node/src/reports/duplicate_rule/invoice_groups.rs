@@ -39,9 +39,12 @@ impl InvoiceGroups {
             };
             for (side, opposite_side) in [(Side::Record, Side::Probe), (Side::Probe, Side::Record)]
             {
-                let opposite = FingerprintTable::from_iter((0..rows.len()).flat_map(|position| {
-                    list_fingerprints(position, opposite_side).map(move |it| (it, position))
-                }));
+                let opposite = FingerprintTable::new(
+                    rows.len(),
+                    (0..rows.len()).flat_map(|position| {
+                        list_fingerprints(position, opposite_side).map(move |it| (it, position))
+                    }),
+                );
                 for (position, row) in rows.iter().enumerate() {
                     for other in list_fingerprints(position, side)
                         .filter_map(|it| opposite.find_first_match(it))
