@@ -62,9 +62,9 @@ def main() -> None:
     counters_seconds = time.monotonic() - counters_start
     last_counters = [read_counters(node["pid"]) for node in nodes]
 
-    rates: dict[str, list[Counter[str]]] = defaultdict(list)
+    rates: dict[str, list[dict[str, float]]] = defaultdict(list)
     for first, last in zip(first_metrics, last_metrics, strict=True):
-        metrics: Counter[str] = Counter()
+        metrics: dict[str, float] = defaultdict(float)
         for name, value in (last - first).items():
             if match := MESSAGE_PATTERN.fullmatch(name):
                 metrics[match[1]] = value / metrics_seconds
@@ -74,7 +74,7 @@ def main() -> None:
     for node, first, last in zip(nodes, first_counters, last_counters, strict=True):
         # Only a leader has a link to every member.
         is_leader = len(list(Path(f"/proc/{node['pid']}/fd").iterdir())) > len(nodes) / 3 + 20
-        counters = Counter({name: it / counters_seconds for name, it in (last - first).items()})
+        counters = {name: it / counters_seconds for name, it in (last - first).items()}
         rates["leader" if is_leader else "follower"].append(counters)
 
     leaders = rates["leader metrics"]
@@ -82,7 +82,8 @@ def main() -> None:
     print(f"{bundle_rate:.1f} bundles/s")
     for role, samples in sorted(rates.items()):
         divisor = len(samples) * (bundle_rate or 1)
-        means = {name: total / divisor for name, total in sum(samples, Counter()).items()}
+        names = {name for sample in samples for name in sample}
+        means = {name: sum(sample.get(name, 0) for sample in samples) / divisor for name in names}
         cells = [f"{name} {mean:.{int(mean < 100)}f}" for name, mean in sorted(means.items())]
         print(f"{role} ({len(samples)}):", ", ".join(it for it in cells if not it.endswith(" 0.0")))
 
