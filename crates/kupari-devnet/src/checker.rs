@@ -278,10 +278,7 @@ impl Checker<'_> {
             );
             let [old, new] = [&self.history.initial_accounts, &self.history.final_accounts]
                 .map(|accounts| &accounts.data[index]);
-            // The ledger pays a closed account's settled balance out.
-            let is_closed = new.status == ledger::Status::Closed;
-            let released = if is_closed { new.withdrawn_minor - old.withdrawn_minor } else { 0 };
-            let settled = new.settled_minor + released;
+            let settled = get_settled_funds(old, new);
             let is_correct = !self.history.is_settled || is_expected(settled);
             let detail =
                 format!("the ledger reports {settled} for member {index}, expected {expected:?}");
@@ -303,9 +300,22 @@ impl Checker<'_> {
             let is_fair = was_slashed || !is_slashed || member.is_external;
             require!(self, is_fair, HonestMemberSlashed, "{} is slashed", new.name);
         }
-        let change = sum_funds(final_accounts) - sum_funds(initial_accounts);
+        let change = compute_funds_change(initial_accounts, final_accounts);
         require!(self, change == 0, FundsNotConserved, "the sum of all funds changed by {change}");
     }
+}
+
+/// Returns the settled balance in `new`, with what the ledger has paid out of a closed account since `old`.
+pub(crate) fn get_settled_funds(old: &ledger::Account, new: &ledger::Account) -> u128 {
+    let is_closed = new.status == ledger::Status::Closed;
+    new.settled_minor + if is_closed { new.withdrawn_minor - old.withdrawn_minor } else { 0 }
+}
+
+/// Returns the funds that have appeared between `old` and `new`, apart from the bonds of admitted members.
+fn compute_funds_change(old: &AccountList, new: &AccountList) -> i128 {
+    let admitted = new.data.iter().skip(old.data.len());
+    let admitted_bonds: u128 = admitted.map(|it| it.bond_minor + it.returned_bond_minor).sum();
+    sum_funds(new) - sum_funds(old) - admitted_bonds as i128
 }
 
 /// Returns all funds that ever were on the ledger, less the deposits. That leaves the bonds.

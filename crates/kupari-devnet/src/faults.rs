@@ -72,6 +72,16 @@ pub enum Action {
     PauseMirror,
     ResumeMirror,
     WipeMirror,
+    /// The load includes no payment of the new member.
+    AddMember,
+    RemoveMember {
+        member: u16,
+        #[serde(default)]
+        evict: bool,
+    },
+    RotateKeys {
+        member: u16,
+    },
 }
 
 impl fmt::Display for Action {
@@ -97,7 +107,8 @@ async fn is_disk_redundant(devnet: &Devnet, node: NodeId) -> bool {
 }
 
 impl Action {
-    /// Applies the action to `devnet`. It does not wait for restarted nodes to become ready.
+    /// Applies the action to `devnet`. It does not wait for restarted nodes to become ready, but a change of
+    /// the membership returns once it is complete.
     pub async fn apply(&self, devnet: &Devnet) -> anyhow::Result<()> {
         match self {
             Self::Kill { nodes } => devnet.kill(&devnet.resolve_targets(nodes)?),
@@ -144,6 +155,11 @@ impl Action {
             Self::PauseMirror => devnet.pause_role(LedgerRole::Mirror),
             Self::ResumeMirror => devnet.resume_role(LedgerRole::Mirror),
             Self::WipeMirror => devnet.wipe_role(LedgerRole::Mirror),
+            Self::AddMember => devnet.reopen()?.add_member().await.map(drop),
+            &Self::RemoveMember { member, evict } => {
+                devnet.reopen()?.remove_member(member, evict).await
+            }
+            &Self::RotateKeys { member } => devnet.reopen()?.rotate_keys(member).await,
         }
     }
 

@@ -177,6 +177,11 @@ impl Devnet {
         &self.0.membership
     }
 
+    /// Returns a handle that also has the members that were added since.
+    pub fn reopen(&self) -> anyhow::Result<Self> {
+        Self::open(self.directory(), self.0.launcher.clone())
+    }
+
     /// Returns the genesis file.
     pub fn genesis_file(&self) -> &Path {
         &self.0.manifest.genesis_file
@@ -353,7 +358,8 @@ impl Devnet {
         if let Some(mirror) = &mut manifest.ledger_mirror {
             mirror.pid = self.get_mirror_process().get_pid();
         }
-        for member in &mut manifest.members {
+        // This handle does not know the members that were added after it was opened.
+        for member in manifest.members.iter_mut().take(self.member_count()) {
             for (node, replica) in member.nodes.iter_mut().zip(0..) {
                 node.pid = self.get_process(NodeId::new(member.index, replica)).get_pid();
             }

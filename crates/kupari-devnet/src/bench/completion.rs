@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::session::Session;
 use crate::NodeState;
+use crate::checker::get_settled_funds;
 use crate::history::History;
 use crate::outcome::Outcomes;
 
@@ -161,6 +162,7 @@ async fn settle_payments(session: &Session, members: &[u16]) {
         let outcomes = Outcomes::new(&history);
         (0..history.members.len()).map(|member| outcomes.get_expected_balance(member)).collect()
     };
+    let initial_accounts = session.lock_history().initial_accounts.clone();
     let parameters = session.devnet.membership().config.genesis().parameters;
     let block_interval = Duration::from_millis(parameters.block_interval_ms);
     let window = block_interval * parameters.challenge_window_blocks as u32;
@@ -169,11 +171,9 @@ async fn settle_payments(session: &Session, members: &[u16]) {
     let (start, mut settlers, mut request_height) = (Instant::now(), members.iter().cycle(), 0);
     let due_height = accounts.height + parameters.challenge_window_blocks + SETTLEMENT_RETRY_BLOCKS;
     while start.elapsed() < timeout {
-        let mut balances = accounts.data.iter().zip(&expected_balances);
-        if balances.all(|(account, expected)| {
-            expected
-                .as_ref()
-                .is_none_or(|balances| balances.contains(&(account.settled_minor as i128)))
+        let mut balances = initial_accounts.data.iter().zip(&accounts.data).zip(&expected_balances);
+        if balances.all(|((old, new), expected)| {
+            expected.as_ref().is_none_or(|it| it.contains(&(get_settled_funds(old, new) as i128)))
         }) {
             break;
         }

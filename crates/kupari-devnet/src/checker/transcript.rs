@@ -12,7 +12,7 @@ mod reports;
 #[cfg(test)]
 mod tests;
 
-use super::{Verdict, ViolationKind, check_history, require, sum_funds};
+use super::{Verdict, ViolationKind, check_history, compute_funds_change, require};
 use crate::transcript::Transcript;
 
 struct Checker<'a> {
@@ -49,7 +49,7 @@ impl Checker<'_> {
                 StaleRead,
                 "the ledger served the heights {heights:?}"
             );
-            let change = sum_funds(new) - sum_funds(old);
+            let change = compute_funds_change(old, new);
             require!(
                 self,
                 change == 0,

@@ -66,6 +66,27 @@ pub enum FaultKind {
     WipeLedger,
     /// Erase the data of the ledger's mirror.
     WipeMirror,
+    /// Replace a member's node key.
+    RotateKeys,
+    /// Admit a member and remove it again, while a node is killed and restarted.
+    ChangeCommittee,
+    /// Admit a member and remove it again, while all nodes of another are down.
+    ChangeCommitteeWithoutMember,
+}
+
+impl FaultKind {
+    /// Returns the kinds of a run that names none. Earlier releases cannot change their membership.
+    pub fn list_defaults() -> Vec<Self> {
+        let kinds = <Self as clap::ValueEnum>::value_variants().iter().copied();
+        kinds.filter(|kind| !kind.changes_membership()).collect()
+    }
+
+    fn changes_membership(self) -> bool {
+        matches!(
+            self,
+            Self::RotateKeys | Self::ChangeCommittee | Self::ChangeCommitteeWithoutMember
+        )
+    }
 }
 
 /// One fault with all its random choices, which therefore do not depend on timing.
@@ -114,6 +135,8 @@ pub(super) async fn inject_faults(
         if loses_disk {
             replace_disks(caller, &fault).await?;
             wait_for_recovery(caller).await?;
+        } else if kind.changes_membership() {
+            change_membership(caller, &fault).await?;
         } else if matches!(kind, FaultKind::WipeLedger | FaultKind::WipeMirror) {
             replace_ledger_disk(caller, &fault).await?;
         } else {
@@ -247,6 +270,35 @@ async fn interrupt_nodes(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
             })?;
             sleep(duration).await;
             devnet.heal()
+        }
+    }
+}
+
+/// Replaces the key of the member of `fault`, or hands over to a larger committee and back.
+async fn change_membership(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
+    let (devnet, member) = (caller.devnet.reopen()?, fault.node.member);
+    wait_for_recovery(caller).await?;
+    wait_for_other_members(caller, member).await?;
+    let change_committee = async {
+        let devnet = devnet.add_member().await?;
+        let guest = devnet.member_count() as u16 - 1;
+        devnet.remove_member(guest, fault.side_size.is_multiple_of(2)).await?;
+        devnet.kill(&devnet.list_member_nodes(guest))
+    };
+    match fault.kind {
+        FaultKind::RotateKeys => devnet.rotate_keys(member).await,
+        FaultKind::ChangeCommittee => {
+            let kill_node = async {
+                sleep(fault.duration).await;
+                interrupt_nodes(caller, &Fault { kind: FaultKind::KillNode, ..*fault }).await
+            };
+            Box::pin(try_join(change_committee, kill_node)).await.map(drop)
+        }
+        _ => {
+            let nodes = devnet.list_member_nodes(member);
+            devnet.kill(&nodes)?;
+            change_committee.await?;
+            devnet.restart(&nodes).await
         }
     }
 }

@@ -49,6 +49,7 @@ impl Devnet {
         self.ledger().execute_transaction(issuer, &confirmation, timeout).await?;
         self.pass_motion(membership.committee.members(), motion).await?;
         self.wait_for_committee(|it| it.registry.find_account(&name).is_some()).await?;
+        self.log_height(&format!("{name} is admitted")).await;
 
         write_roster_file(self.genesis_file(), &self.fetch_membership().await?.1)?;
         add_addresses(&root.join(ADDRESS_BOOK_FILE), &name, &addresses)?;
@@ -56,11 +57,14 @@ impl Devnet {
             manifest.members.push(member);
             Ok(())
         })?;
-        let devnet = Self::open(root, self.0.launcher.clone())?;
+        let devnet = self.reopen()?;
         let (nodes, account) = (devnet.list_member_nodes(index), devnet.get_account(index));
         devnet.restart(&nodes).await?;
+        devnet.wait_until_ready(&nodes, timeout).await?;
+        devnet.log_height(&format!("{name} can pay")).await;
         devnet.wait_for_committee(|it| it.committee.contains(account)).await?;
         devnet.wait_until_ready(&nodes, timeout).await?;
+        devnet.log_height(&format!("{name} is in the committee")).await;
         Ok(devnet)
     }
 
@@ -121,9 +125,20 @@ impl Devnet {
             };
             self.execute_as_owner(&view, account, action).await?;
         }
+        self.log_height(&format!("{} has a new key", self.get_name(member))).await;
+        // A node with an empty disk then starts without the ledger.
+        write_roster_file(self.genesis_file(), &self.fetch_membership().await?.1)?;
         std::fs::rename(&next_file, key_file)?;
         self.restart(&nodes).await?;
-        self.wait_until_ready(&nodes, self.get_change_timeout()).await
+        self.wait_until_ready(&nodes, self.get_change_timeout()).await?;
+        self.log_height(&format!("{} can pay", self.get_name(member))).await;
+        Ok(())
+    }
+
+    async fn log_height(&self, event: &str) {
+        if let Ok(height) = self.ledger().get_height(0).await {
+            tracing::info!("at block {height}: {event}");
+        }
     }
 
     /// Returns the latest view, and the membership in it.

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use kupari_devnet::{Devnet, FaultKind, FaultTestOptions, Launcher, run_fault_test};
 use tokio_util::sync::CancellationToken;
 
@@ -23,7 +22,7 @@ pub struct Args {
     /// The number of faults. Each takes about 3 s.
     #[arg(long, value_name = "N", default_value_t = 100)]
     fault_count: usize,
-    /// The kinds of fault, separated by commas [default: all].
+    /// The kinds of fault, separated by commas [default: all that keep the membership].
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     faults: Vec<FaultKind>,
     /// The number of members.
@@ -81,7 +80,7 @@ fn start_devnet(executable: &Path, args: &Args) -> Result<()> {
 #[tokio::main(worker_threads = 2)]
 async fn test_devnet(devnet: &Devnet, args: &Args, cancellation: &CancellationToken) -> Result<()> {
     let fault_kinds =
-        if args.faults.is_empty() { FaultKind::value_variants() } else { &args.faults }.to_vec();
+        if args.faults.is_empty() { FaultKind::list_defaults() } else { args.faults.clone() };
     let options = FaultTestOptions {
         seed: args.seed,
         fault_count: args.fault_count,

@@ -1,6 +1,5 @@
 //! A short run of `kupari fault-test`, with one fault of each kind.
 
-use clap::ValueEnum;
 use kupari_devnet::FaultKind;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -14,7 +13,7 @@ async fn promises_hold_under_every_kind_of_fault() {
     directory.disable_cleanup(true);
     let arguments = format!(
         "fault-test --json --seed 1 --clients 3 --fault-count {} --directory",
-        FaultKind::value_variants().len()
+        FaultKind::list_defaults().len()
     );
     let output = run_kupari(arguments.split(' ').chain(directory.path().to_str())).await;
     println!("{}", String::from_utf8_lossy(&output.stdout));
@@ -32,5 +31,16 @@ async fn promises_hold_under_every_kind_of_fault() {
     ] {
         assert!(report["counts"][name].as_u64() > Some(0), "the run has no {name}");
     }
+    directory.disable_cleanup(false);
+}
+
+#[tokio::test]
+async fn promises_hold_while_members_join_leave_and_replace_their_keys() {
+    let _slot = acquire_cluster_slot().await;
+    let mut directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+    directory.disable_cleanup(true);
+    let arguments = "fault-test --seed 1 --clients 3 --fault-count 4 --faults \
+                     rotate-keys,change-committee,change-committee-without-member,restore-member --directory";
+    expect_success(run_kupari(arguments.split(' ').chain(directory.path().to_str())).await);
     directory.disable_cleanup(false);
 }
