@@ -90,6 +90,9 @@ pub struct NewPayment {
     /// Reserves the funds, and keeps the payment queued until it is released, cancelled or expires.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hold: bool,
+    /// Pays even if the payee's account is closing or closed. The money then goes to the payee's wallet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_closed_payee: bool,
     /// The received payment that this one returns, wholly or in part. Its payer must be `payee`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refund_of: Option<Box<super::PaymentKey>>,

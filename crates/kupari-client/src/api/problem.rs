@@ -61,6 +61,7 @@ pub enum ErrorCode {
     NotCancellable,
     DepositRejected,
     RefundExceeded,
+    PayeeClosed,
     CheckOutdated,
     UnknownCursor,
     RequestTooLarge,
@@ -96,6 +97,7 @@ impl ErrorCode {
             | Self::NameConflict
             | Self::DepositRejected
             | Self::RefundExceeded
+            | Self::PayeeClosed
             | Self::NotCancellable
             | Self::CheckOutdated => StatusCode::CONFLICT,
             Self::UnknownCursor => StatusCode::GONE,

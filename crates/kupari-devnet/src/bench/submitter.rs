@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::NodeError;
+use kupari_client::api::ErrorCode;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -121,8 +122,14 @@ async fn submit_payments(session: Arc<Session>, payer: u16, indexes: Vec<u32>, p
 
 /// Submits the payments at `indexes` until each has a final answer.
 async fn submit_group(session: Arc<Session>, payer: u16, mut indexes: Vec<u32>, mode: CallMode) {
+    // Earlier releases refuse the field, so it is set only once a payee has closed its account.
+    let mut allow_closed_payee = false;
     loop {
-        let requests: Vec<_> = indexes.iter().map(|&index| session.create_request(index)).collect();
+        let create_request = |&index| kupari_client::api::NewPayment {
+            allow_closed_payee,
+            ..session.create_request(index)
+        };
+        let requests: Vec<_> = indexes.iter().map(create_request).collect();
         let (router, requested_ms) = (session.get_router(payer), session.get_time_ms());
         let wait = Duration::ZERO;
         let results = match &requests[..] {
@@ -134,6 +141,10 @@ async fn submit_group(session: Arc<Session>, payer: u16, mut indexes: Vec<u32>, 
         };
         let results = match results {
             Ok(results) if results.len() == indexes.len() => results,
+            Err(error) if error.code() == Some(ErrorCode::PayeeClosed) && !allow_closed_payee => {
+                allow_closed_payee = true;
+                continue;
+            }
             other => {
                 let result_count: Result<usize, NodeError> = other.map(|results| results.len());
                 let description =
@@ -148,6 +159,13 @@ async fn submit_group(session: Arc<Session>, payer: u16, mut indexes: Vec<u32>, 
                     session.acknowledged_count.fetch_add(1, Ordering::Relaxed);
                 }
                 Err(problem) if problem.retryable => indexes.push(index),
+                Err(problem)
+                    if problem.code == ErrorCode::PayeeClosed
+                        && !requests[0].allow_closed_payee =>
+                {
+                    allow_closed_payee = true;
+                    indexes.push(index);
+                }
                 Err(problem) => {
                     session.record_unexpected(payer, format!("payment {index}: {problem}"))
                 }

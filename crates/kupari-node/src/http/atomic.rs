@@ -32,6 +32,11 @@ pub(super) fn form_group(
             ("process_after", first.process_after_ms != options.process_after_ms),
             ("expires_at", first.expires_at_ms != options.expires_at_ms),
             ("on_insufficient_funds", first.on_insufficient_funds != options.on_insufficient_funds),
+            (
+                "allow_closed_payee",
+                first.test_controls(|it| it.allows_closed_payee)
+                    != options.test_controls(|it| it.allows_closed_payee),
+            ),
             ("hold", first.controls() != options.controls()),
         ];
         if let Some((field, _)) = differences.into_iter().find(|&(_, is_different)| is_different) {

@@ -94,6 +94,7 @@ impl From<PaymentError> for ApiError {
             PaymentError::InvalidExpiry => (ErrorCode::InvalidField, "expires_at"),
             PaymentError::InvalidMetadata => (ErrorCode::InvalidField, "metadata"),
             PaymentError::InvalidPayee => (ErrorCode::InvalidField, "payee"),
+            PaymentError::PayeeClosed => (ErrorCode::PayeeClosed, "payee"),
             PaymentError::InvalidAmount => (ErrorCode::InvalidField, "amount_minor"),
             PaymentError::PayeeNotAllowed => (ErrorCode::LimitExceeded, "payee"),
             PaymentError::PaymentLimit { .. } | PaymentError::DailyLimit { .. } => {

@@ -230,6 +230,9 @@ pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentR
         }
         request.remittance.set_refunded_sequence(original.sequence);
     }
+    if payment.allow_closed_payee {
+        request.options.controls_mut().allows_closed_payee = true;
+    }
     if payment.hold {
         request.options.controls_mut().is_hold = true;
     }

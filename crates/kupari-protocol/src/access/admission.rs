@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 
+use kupari_types::ledger::AccountStatus;
 use kupari_types::text::normalize_text;
 
 use super::Actor;
@@ -75,12 +76,26 @@ impl<'a> Admission<'a> {
         request: &PaymentRequest,
     ) -> Result<(), PaymentError> {
         self.actor.check_payment(step, request)?;
+        self.check_payee(step, request)?;
         match self.daily_remainder.filter(|&remainder| request.amount > remainder) {
             // A refusal would state that the id is unpaid, and a repeat is exempt from the limit.
             Some(_) if step.state().has_forgotten_ids() => Err(PaymentError::UnverifiableRepeat),
             Some(remainder) => Err(PaymentError::DailyLimit { remainder }),
             None => Ok(()),
         }
+    }
+
+    /// A refusal states that the id is unpaid. So a requeued payment is exempt, and so is one that may
+    /// repeat a forgotten one, which waits for a confirmation anyway.
+    fn check_payee(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
+        let (state, payee) = (step.state(), request.payee);
+        let is_closed = step.membership.registry.find_record(payee).is_some()
+            && state.ledger().get_account(payee).status != AccountStatus::Active;
+        let is_refused = is_closed
+            && !request.options.test_controls(|controls| controls.allows_closed_payee)
+            && !self.actor.name.is_empty()
+            && !state.has_forgotten_ids();
+        if is_refused { Err(PaymentError::PayeeClosed) } else { Ok(()) }
     }
 
     /// Counts `request`, which has passed [`Self::check_limits`].

@@ -9,6 +9,8 @@ use super::{HoldReason, TokenName};
 pub struct PaymentControls {
     /// Whether the client asked to reserve the funds until a [`ActionKind::Release`].
     pub is_hold: bool,
+    /// Whether the client knows that the payee's account may be closed.
+    pub allows_closed_payee: bool,
     /// Whether no other payment may use its amount while it is queued.
     pub is_reserved: bool,
     /// Whether it waits for a [`ActionKind::Approve`].

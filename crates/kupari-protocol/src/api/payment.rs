@@ -198,6 +198,10 @@ pub enum PaymentError {
     /// Retryable.
     #[error("the member is recovering records, which may include other refunds of this payment")]
     UnverifiableRefund,
+    #[error(
+        "the payee's account is closing or closed; set allow_closed_payee to pay into its wallet"
+    )]
+    PayeeClosed,
     /// Retryable.
     #[error(
         "amount_minor exceeds what the token's max_daily_minor leaves, but the member is recovering \

@@ -185,6 +185,15 @@ impl Simulation {
                     | PaymentError::UnverifiableRepeat,
                 )),
             ) => {}
+            (
+                CallKind::Payments(known),
+                Err(RequestError::AtomicRow(_, PaymentError::PayeeClosed)),
+            ) => {
+                for &(index, _) in known {
+                    client.payments[index].request.options.controls_mut().allows_closed_payee =
+                        true;
+                }
+            }
             // A rollback has left only some of the ids in use, so the client pays the others alone.
             (CallKind::Payments(known), Err(RequestError::AtomicRow(..))) if !is_intact => {
                 client.dissolve_group(known[0].0)

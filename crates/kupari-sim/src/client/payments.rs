@@ -178,6 +178,16 @@ impl Simulation {
                     | PaymentError::DailyLimit { .. }
                     | PaymentError::UnverifiableRepeat,
                 ) => None,
+                Err(PaymentError::PayeeClosed)
+                    if self
+                        .ledger
+                        .view()
+                        .iter_closed_accounts()
+                        .any(|it| it == payment.request.payee) =>
+                {
+                    payment.request.options.controls_mut().allows_closed_payee = true;
+                    None
+                }
                 // The member has yet to learn of the payee's admission.
                 Err(PaymentError::InvalidPayee)
                     if payment.request.payee > self.membership.config.ledger_payee()

@@ -89,6 +89,9 @@ pub struct SubmitOptions {
     /// Reserve the funds, and pay only after `kupari release`. The reservation then counts as success.
     #[arg(long)]
     hold: bool,
+    /// Pay even if the payee's account is closing or closed. The money then goes to its wallet.
+    #[arg(long)]
+    allow_closed_payee: bool,
     /// How long to wait for the status `saved`. With 0s, acceptance counts as success.
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -114,6 +117,7 @@ impl SubmitOptions {
             process_after: self.process_after,
             expires_at: self.expires_at,
             hold: self.hold,
+            allow_closed_payee: self.allow_closed_payee,
             metadata: self.metadata.iter().cloned().collect(),
             ..NewPayment::default()
         }

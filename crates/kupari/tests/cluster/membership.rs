@@ -71,6 +71,13 @@ async fn one_member_leaves_and_a_vanished_one_is_voted_out_while_the_others_pay(
     })
     .await;
 
+    // A repeat still gets its payment, but a new one needs the override.
+    cluster.pay("to-leaver", 0, 3, 70).await;
+    let command = "pay --payee member-3 --amount 0.30 --id late";
+    let error = expect_failure(cluster.run_as_member(0, command).await);
+    assert!(error.contains("closing or closed"), "{error}");
+    expect_success(cluster.run_as_member(0, &format!("{command} --allow-closed-payee")).await);
+
     let payment = cluster.pay("after", 0, 2, 9).await;
     let export =
         format!("receipt export --payer member-0 --sequence {}", payment.sequence.unwrap());
@@ -80,7 +87,7 @@ async fn one_member_leaves_and_a_vanished_one_is_voted_out_while_the_others_pay(
         (receipt_file.to_str().unwrap(), cluster.genesis_file().to_str().unwrap());
     expect_success(run_kupari(["receipt", "verify", receipt, "--genesis", genesis]).await);
 
-    for (member, inflow) in [(3, 70), (4, 0)] {
+    for (member, inflow) in [(3, 100), (4, 0)] {
         let account = wait_for_bond(&cluster, member).await;
         assert_eq!(account.returned_bond_minor, BOND);
         assert_eq!(account.wallet_minor, opening_wallet + u128::from(DEPOSIT) + inflow + BOND);
