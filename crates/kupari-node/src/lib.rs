@@ -16,4 +16,4 @@ pub mod transport;
 
 pub use config::Config;
 pub use runtime::run_node;
-pub use setup::{NetworkStamp, Setup};
+pub use setup::{NetworkStamp, Setup, check_node_count_change};

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::storage::read_stored_log;
 
-/// How long a node waits for the ledger to list a key that no file on its machine does.
-const KEY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node waits for the ledger to confirm a new key, or a new number of nodes.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node's identity and network.
 pub struct Setup {
@@ -105,7 +105,12 @@ impl Setup {
         };
         let membership = match find_version(&membership) {
             Some(_) => membership,
-            None => fetch_membership(&config, &membership, &keys).with_context(create_context)?,
+            None => membership.with_roster(
+                &fetch_view(&config, &membership, &keys)
+                    .with_context(create_context)?
+                    .governance
+                    .roster,
+            ),
         };
         let key_version = find_version(&membership).with_context(create_context)? as KeyVersion;
 
@@ -171,13 +176,15 @@ impl Setup {
                 path.display(),
                 stamp.network_id
             );
-            ensure!(
-                stamp.replica_count == replica_count,
-                "the address book lists {replica_count} nodes for this member, but {} records {}",
-                path.display(),
-                stamp.replica_count
-            );
-            if stamp.network_id == network_id {
+            if stamp.replica_count != replica_count {
+                self.confirm_node_count(stamp.replica_count).with_context(|| {
+                    format!(
+                        "the address book lists {replica_count} nodes for this member, but {} records {}",
+                        path.display(),
+                        stamp.replica_count
+                    )
+                })?;
+            } else if stamp.network_id == network_id {
                 return Ok(None);
             }
         }
@@ -186,23 +193,42 @@ impl Setup {
         self.membership.config.genesis().verify_keys().with_context(create_context)?;
         Ok(Some(NetworkStamp { network_id, replica_count }))
     }
+
+    /// Checks that the member has published its change from `earlier_count` nodes to the present number.
+    fn confirm_node_count(&self, earlier_count: usize) -> Result<()> {
+        check_node_count_change(earlier_count, self.replica_count)?;
+        let view = fetch_view(&self.config, &self.membership, &self.keys)?;
+        let record = view.governance.addresses.get(&self.member);
+        ensure!(
+            record.is_some_and(|record| record.addresses.len() == self.replica_count),
+            "the ledger has no such addresses; run kupari member set-addresses"
+        );
+        Ok(())
+    }
 }
 
-/// Returns `known` with the roster of the ledger, which `keys` read. The caller may be in any runtime, or none.
-fn fetch_membership(
+/// Fails if nodes that still run as `earlier_count` could write beside those that have restarted as `count`.
+///
+/// A recovery needs every node of the new list, which includes one of any write quorum of three unless
+/// only one remains. A pair's remaining node deposes the other through their register.
+pub fn check_node_count_change(earlier_count: usize, count: usize) -> Result<()> {
+    ensure!((earlier_count, count) != (3, 1), "three nodes must become two before they become one");
+    Ok(())
+}
+
+/// Returns the latest view of the ledger, which `keys` read. The caller may be in any runtime, or none.
+fn fetch_view(
     config: &Config,
     known: &Arc<Membership>,
     keys: &Arc<SecretKeys>,
-) -> Result<Arc<Membership>> {
-    let fetch_view = async {
+) -> Result<kupari_types::ledger::LedgerView> {
+    let fetch = async {
         let client = LedgerClient::new(&config.ledger_url, known.clone())?.with_keys(keys.clone());
-        anyhow::Ok(tokio::time::timeout(KEY_LOOKUP_TIMEOUT, client.get_view()).await??)
+        anyhow::Ok(tokio::time::timeout(LEDGER_TIMEOUT, client.get_view()).await??)
     };
     let run =
-        || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch_view);
-    let view =
-        std::thread::scope(|scope| scope.spawn(run).join().expect("the thread does not panic"))?;
-    Ok(known.with_roster(&view.governance.roster))
+        || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch);
+    std::thread::scope(|scope| scope.spawn(run).join().expect("the thread does not panic"))
 }
 
 /// Returns `known` with the latest roster on this machine: the one beside the genesis file, or the stored view's.

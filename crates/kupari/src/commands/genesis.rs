@@ -1,7 +1,7 @@
 //! `kupari genesis`.
 
 mod confirm;
-mod summary;
+pub(super) mod summary;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,9 @@ pub struct RegisterArgs {
     /// The member's key file.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    /// Create that key file, which must not exist.
+    #[arg(long)]
+    create_key: bool,
     /// Where other members reach one node. Repeat it for each node, in replica order.
     #[arg(long = "address", value_name = "HOST:PORT", required = true)]
     addresses: Vec<Address>,
@@ -126,6 +129,9 @@ fn register_member(args: RegisterArgs) -> Result<()> {
         "--address is given {} times, but a member has at most {MAX_REPLICA_COUNT} nodes",
         args.addresses.len()
     );
+    if args.create_key {
+        kupari_files::create_key_file(&args.key_file)?;
+    }
     // Replacing a record is routine, but a mistyped path must not destroy the key file.
     ensure!(
         !is_existing_path(&args.output)? || read_json::<Registration>(&args.output).is_ok(),

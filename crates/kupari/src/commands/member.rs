@@ -1,6 +1,7 @@
 //! `kupari member`.
 
 mod admission;
+mod init;
 mod node_key;
 pub(super) mod request_file;
 mod status;
@@ -32,6 +33,8 @@ pub enum Args {
         #[command(flatten)]
         ledger: LedgerArgs,
     },
+    /// Show every deposit and bond of a confirmed network, and write a directory for each of the member's nodes.
+    Init(init::Args),
     /// Write a firm's application to join. Needs no network.
     Apply(admission::ApplyArgs),
     /// As the issuer, confirm that an applicant has paid in its deposit and its bond.
@@ -51,6 +54,9 @@ pub enum Args {
         /// One per node, in replica order.
         #[arg(required = true, value_name = "HOST:PORT")]
         addresses: Vec<Address>,
+        /// Allow another number of addresses, and write them to the address book. The nodes then need a restart.
+        #[arg(long)]
+        change_node_count: bool,
         #[command(flatten)]
         member: MemberArgs,
         #[command(flatten)]
@@ -167,11 +173,18 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Status { member, ledger } => {
             status::print_status(&member.load_setup()?, &ledger).await
         }
+        Args::Init(args) => init::write_node_directories(args),
         Args::Apply(args) => admission::write_application(args),
         Args::Confirm(args) => admission::confirm_application(args).await,
         Args::Join(args) => admission::join_network(args).await,
-        Args::SetAddresses { addresses, member, ledger } => {
-            admission::publish_addresses(&member.load_setup()?, &ledger, &addresses).await
+        Args::SetAddresses { addresses, change_node_count, member, ledger } => {
+            admission::publish_addresses(
+                &member.load_setup()?,
+                &ledger,
+                &addresses,
+                change_node_count,
+            )
+            .await
         }
         Args::Approve { applications, owner } => {
             let create_action = |membership: &Membership, governance: &Governance| {

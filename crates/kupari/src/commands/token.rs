@@ -129,7 +129,7 @@ fn add_record(target: &Target, record: &TokenRecord) -> Result<()> {
     paths.try_for_each(|path| edit_records(path, |records| records.push(record.clone())))
 }
 
-fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result<()> {
+pub(super) fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result<()> {
     let _lock =
         lock_config_file(path).with_context(|| format!("cannot lock {}", path.display()))?;
     let mut records = read_records(path)?;

@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod ledger_access;
+mod node_directories;
 mod stolen_key;
 
 use std::fs::{self, File};

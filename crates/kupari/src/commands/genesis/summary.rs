@@ -12,7 +12,7 @@ fn compute_totals(members: &[MemberRecord]) -> (u128, u128) {
 }
 
 /// Returns the network id, the terms, and a table of every deposit and bond with their totals.
-pub(super) fn format_summary(genesis: &Genesis) -> String {
+pub(crate) fn format_summary(genesis: &Genesis) -> String {
     let Genesis { name, currency, members, .. } = genesis;
     let (network_id, member_count) = (genesis.compute_network_id(), members.len());
     let mut lines = vec![

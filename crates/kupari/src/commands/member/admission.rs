@@ -131,15 +131,25 @@ pub(super) async fn publish_addresses(
     setup: &Setup,
     ledger: &LedgerArgs,
     addresses: &[Address],
+    may_change_count: bool,
 ) -> Result<()> {
     let (found, expected) = (addresses.len(), setup.replica_count);
-    ensure!(found == expected, "there are {found} addresses, but the member has {expected} nodes");
+    ensure!(
+        found == expected || may_change_count,
+        "there are {found} addresses, but the member has {expected} nodes; pass --change-node-count to change that"
+    );
+    kupari_node::check_node_count_change(expected, found)?;
     let session = LedgerSession::for_member(ledger, setup)?;
     let published = session.get_view().await?.governance.addresses.get(&setup.member).cloned();
     let serial = published.map_or(1, |record| record.serial + 1);
     let record =
         AddressRecord { serial, addresses: addresses.iter().map(Address::to_string).collect() };
-    let height = session.execute_transaction(&Transaction::SetAddresses(record)).await?;
+    let height = session.execute_transaction(&Transaction::SetAddresses(record.clone())).await?;
+    if found != expected {
+        let path = &setup.config.address_book_file;
+        kupari_files::add_addresses(path, &setup.config.member, &record.addresses)?;
+        eprintln!("copy {} to all {found} nodes, and restart them", path.display());
+    }
     match ledger.json {
         true => println!("{}", serde_json::json!({ "height": height })),
         false => println!("published by block {height}"),

@@ -65,7 +65,8 @@ async fn closing_releases_the_balance_and_later_inflow() {
     let (client, payment) = (cluster.create_client(0), cluster.create_payment("late", 1, 1));
     let submission = client.call(|node| node.submit_payment(&payment, TIMEOUT)).await.unwrap();
     assert!(submission.payment.status.is_failed(), "{submission:?}");
-    cluster.pay("in", 2, 0, 40).await;
+    let command = "pay --id in --payee member-0 --amount 0.40 --allow-closed-payee";
+    expect_success(cluster.run_as_member(2, command).await);
     run_json_as_member(&cluster, 2, &["settle"]).await;
     wait_for_account(&cluster, 0, "paid again", |account| {
         account.withdrawn == u128::from(DEPOSIT - 260)
