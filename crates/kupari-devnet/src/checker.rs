@@ -140,11 +140,19 @@ impl Checker<'_> {
             for response in &member.unexpected_responses {
                 require!(self, false, UnexpectedResponse, "member {payer}: {response}");
             }
+            let [old, new] = [&self.history.initial_accounts, &self.history.final_accounts]
+                .map(|accounts| accounts.data[payer].seal_count);
             let mut observations = member.observations.clone();
             observations.sort_unstable_by_key(|observation| observation.payment);
             for group in observations.chunk_by(|left, right| left.payment == right.payment) {
                 for first in group {
-                    self.check_sequence(first.payment as usize, first.sequence);
+                    // A seal may give a pending payment a higher number.
+                    let is_renumbered = old < new
+                        && first.status == Status::Pending
+                        && group.iter().any(|later| later.sequence > first.sequence);
+                    if !is_renumbered {
+                        self.check_sequence(first.payment as usize, first.sequence);
+                    }
                     for second in group {
                         require!(
                             self,
@@ -269,15 +277,21 @@ impl Checker<'_> {
         for (index, member) in self.history.members.iter().enumerate() {
             let Some(expected) = self.outcomes.get_expected_balance(index) else { continue };
             let is_expected = |balance: u128| expected.contains(&(balance as i128));
+            let [old, new] = [&self.history.initial_accounts, &self.history.final_accounts]
+                .map(|accounts| &accounts.data[index]);
+            // The ledger pays a closed account out at times that the clients do not know.
+            let released = get_settled_funds(old, new) - new.settled_minor;
+            let is_possible = |balance: u128| {
+                balance as i128 <= *expected.end()
+                    && (balance + released) as i128 >= *expected.start()
+            };
             let balance = member.final_balance.filter(|_| member.is_available);
             require!(
                 self,
-                *expected.end() >= 0 && balance.is_none_or(is_expected),
+                *expected.end() >= 0 && balance.is_none_or(is_possible),
                 WrongBalance,
                 "member {index} reports {balance:?}, expected {expected:?}"
             );
-            let [old, new] = [&self.history.initial_accounts, &self.history.final_accounts]
-                .map(|accounts| &accounts.data[index]);
             let settled = get_settled_funds(old, new);
             let is_correct = !self.history.is_settled || is_expected(settled);
             let detail =

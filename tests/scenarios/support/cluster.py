@@ -167,7 +167,11 @@ class Server:
 
     def submit_payment(self, payment_id, payee, amount, wait=0, **fields):
         body = dict(id=payment_id, payee=payee, amount_minor=str(amount), **fields)
-        return self.call_api("POST", f"/v1/payments?wait={wait}s", body, wait + 5)
+        response = self.call_api("POST", f"/v1/payments?wait={wait}s", body, wait + 5)
+        # Scenarios pay closed accounts on purpose, but earlier releases refuse the field.
+        if response.status == 409 and response.body.get("code") == "payee_closed" and "allow_closed_payee" not in body:
+            return self.submit_payment(payment_id, payee, amount, wait, **fields, allow_closed_payee=True)
+        return response
 
     def get_payment_status(self, payment_id):
         """Returns the payment's `status`, or the error's `code`."""

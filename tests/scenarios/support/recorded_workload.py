@@ -104,6 +104,7 @@ class Workload:
             "amount_minor": str(generator.randint(1, 3000)),
             "reference": "r" + payment_id,
             "shipment": f"s{int(now) // 3}",
+            "allow_closed_payee": True,
         }
         draw = generator.random()
         if draw < 0.06:

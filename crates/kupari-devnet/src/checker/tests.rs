@@ -178,6 +178,26 @@ fn sequence_defects_are_found() {
 }
 
 #[test]
+fn only_a_seal_renumbers_a_payment_and_only_a_pending_one() {
+    for (seal_count, status, expected) in [
+        (1, Status::Pending, &[][..]),
+        (0, Status::Pending, &[SequenceMismatch]),
+        (1, Status::Saved, &[SequenceMismatch]),
+    ] {
+        assert_violations(expected, |history| {
+            history.final_accounts.data[0].seal_count = seal_count;
+            let Observation { payment, requested_ms, .. } = history.members[0].observations[5];
+            history.members[0].observations.push(create_observation(
+                payment,
+                status,
+                899,
+                requested_ms,
+            ));
+        });
+    }
+}
+
+#[test]
 fn status_may_move_backwards_only_between_concurrent_requests() {
     for (status, time_ms, expected) in [
         (Status::Queued, 11, &[][..]),

@@ -69,6 +69,9 @@ pub struct Account {
     pub reserved_minor: u128,
     /// The block by which closing ends, unless the account is active.
     pub closing_height: Option<u64>,
+    /// The number of seals of its chain that have started. Absent if it is 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub seal_count: u32,
 }
 
 /// The `status` of an [`Account`]. `Slashed` takes precedence over `Closing` and `Closed`.
@@ -82,8 +85,8 @@ pub enum Status {
     Slashed,
 }
 
-fn is_zero(amount: &u128) -> bool {
-    *amount == 0
+fn is_zero<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl AccountList {
@@ -123,6 +126,7 @@ impl Account {
             wallet_minor: account.wallet,
             bond_minor: account.bond.into(),
             returned_bond_minor: 0,
+            seal_count: account.generation,
             deposited_minor: account.deposited,
             withdrawn_minor: account.withdrawn,
             rewarded_minor: account.rewarded,
