@@ -20,6 +20,7 @@ pub struct Row {
     on_insufficient_funds: FundsPolicy,
     expires_at: Option<Box<Timestamp>>,
     hold: bool,
+    allow_closed_payee: bool,
     refund_of: Option<Box<PaymentKey>>,
     /// The texts, followed by the metadata as JSON unless that is empty.
     buffer: Box<str>,
@@ -45,6 +46,7 @@ impl Row {
             on_insufficient_funds,
             expires_at,
             hold,
+            allow_closed_payee,
             refund_of,
         } = payment;
         let metadata = match metadata.is_empty() {
@@ -67,6 +69,7 @@ impl Row {
             on_insufficient_funds: *on_insufficient_funds,
             expires_at: expires_at.map(Box::new),
             hold: *hold,
+            allow_closed_payee: *allow_closed_payee,
             refund_of: refund_of.clone(),
             buffer: texts.concat().into(),
             text_ends,
@@ -120,6 +123,7 @@ impl Row {
             on_insufficient_funds: self.on_insufficient_funds,
             expires_at: self.expires_at.as_deref().copied(),
             hold: self.hold,
+            allow_closed_payee: self.allow_closed_payee,
             refund_of: self.refund_of.clone(),
         }
     }

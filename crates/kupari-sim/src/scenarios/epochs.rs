@@ -1,5 +1,6 @@
 //! Handovers between committees.
 
+mod hidden_certificates;
 mod keys;
 
 use kupari_protocol::PeerMessage;
