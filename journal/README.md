@@ -91,6 +91,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [One hour at peak load](measurements/one-hour.md)
 - [Figures on one machine, from version 0.1.0 to header format 3](measurements/one-machine-figures.md)
 - [Speed on one machine](measurements/one-machine-speed.md)
+- [Where a payment's time goes on many machines](measurements/payment-trace.md)
 - [Finality of the pipelined data plane on many machines](measurements/pipelined-finality.md)
 - [The soak test](measurements/soak.md)
 - [Throughput: the busiest payer, and bytes per payment](measurements/throughput.md)

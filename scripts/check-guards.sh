@@ -96,7 +96,7 @@ check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_vot
 check_guard skip $safety/session.rs 'self.tip == Some(*parent)' 'self.tip == Some(*parent) || !self.inherited.is_empty()'
 check_guard skip-length $protocol/payer.rs '{ MAX_SKIPPED_SEQUENCES }' '{ 0 }'
 check_guard window-slot $protocol/payer.rs 'pending.len() + 1 < step' 'pending.len() < step'
-check_guard window-timeout $protocol/payer.rs '&& age_ms < pacemaker.get_timeout_ms()
+check_guard window-timeout $protocol/payer.rs '&& self.submitter.is_on_time(step.now_ms(), pacemaker)
             && !self.submitter.is_stalled()' ''
 check_guard window-funds $protocol/payments/state/balance.rs 'pending().last()' 'pending().first()'
 check_guard reported-chain $protocol/catch_up/recovery/own_batches.rs \

@@ -52,8 +52,6 @@ pub struct Config {
     pub retained_batch_bytes: Option<usize>,
     /// Replaces the default of [`Tuning::receipt_backup_count`].
     pub receipt_backup_count: Option<usize>,
-    /// Replaces the default of [`Tuning::max_pending_batches`].
-    pub max_pending_batches: Option<std::num::NonZeroUsize>,
     /// The HTTP API.
     #[serde(default)]
     pub api: ApiConfig,
@@ -77,9 +75,6 @@ impl Config {
         tuning.recent_bytes = self.retained_batch_bytes.unwrap_or(tuning.recent_bytes);
         tuning.receipt_backup_count =
             self.receipt_backup_count.unwrap_or(tuning.receipt_backup_count);
-        if let Some(count) = self.max_pending_batches {
-            tuning.max_pending_batches = count.get().min(kupari_types::MAX_LOCKED_HEADERS);
-        }
         tuning
     }
 

@@ -13,6 +13,7 @@ pub(crate) mod shares;
 pub(crate) mod topology;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, Digest, Epoch};
@@ -28,7 +29,17 @@ use crate::aggregation::topology::LinkReporter;
 use crate::chain::Chain;
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::verified::VerifiedCertificate;
+use crate::message::CollectorPlan;
 use crate::step::Step;
+
+/// The shares of one bundle that have gone to collectors only.
+struct DelegatedShares {
+    aggregator: AccountId,
+    root: Digest,
+    /// When the aggregator gets them too.
+    due_ms: u64,
+    messages: Vec<AggregationMessage>,
+}
 
 /// The roles of this domain.
 pub(crate) struct Aggregation {
@@ -39,6 +50,7 @@ pub(crate) struct Aggregation {
     pub relay: Relay,
     pub endorser: Endorser,
     collector: Collector,
+    delegated_shares: Vec<DelegatedShares>,
     pub lock_completer: LockCompleter,
     /// Those that this member has formed. Each stays until its message to itself arrives, in the next step.
     own_certificates: Vec<VerifiedCertificate>,
@@ -57,6 +69,7 @@ impl Aggregation {
             relay: Relay::default(),
             endorser: Endorser::new(member_count),
             collector: Collector::default(),
+            delegated_shares: Vec::new(),
             own_certificates: Vec::new(),
             certified_roots: VecDeque::new(),
             lock_completer: LockCompleter::new(member_count),
@@ -74,23 +87,63 @@ impl Aggregation {
         if let Some(endorsed_ms) = self.endorser.find_examination_time_ms(aggregator, &root) {
             self.pacemaker.handle_commit(step.now_ms() - endorsed_ms);
         }
-        let is_primary = self.ranking.is_likely_primary(step, aggregator);
-        let collectors = self.collector.iter_collectors(aggregator).filter(|_| is_primary);
-        for collector in collectors.chain([aggregator]) {
-            if collector == step.member && collector != aggregator {
-                self.collector.open_collection(step, aggregator, root);
-            }
-            for &(epoch, endorsement) in shares {
-                step.send(collector, AggregationMessage::Endorse { root, epoch, endorsement });
+        let plan = self.find_plan(step, aggregator).unwrap_or_default();
+        let group = plan.find_group(step.member);
+        let is_delegated = plan.is_delegated && group.is_some();
+        let mut recipients = Vec::from_iter(group.iter().flat_map(|group| group.iter_collectors()));
+        recipients
+            .extend((!is_delegated && !recipients.contains(&aggregator)).then_some(aggregator));
+        let create_message = |&(epoch, endorsement): &(Epoch, Endorsement)| {
+            AggregationMessage::Endorse { root, epoch, endorsement }
+        };
+        let messages = Vec::from_iter(shares.iter().map(create_message));
+        for recipient in recipients {
+            messages.iter().for_each(|message| step.send(recipient, message.clone()));
+        }
+        if is_delegated {
+            let due_ms = step.now_ms() + self.pacemaker.get_collector_timeout_ms();
+            self.delegated_shares.push(DelegatedShares { aggregator, root, due_ms, messages });
+            step.wake_at(due_ms);
+        }
+    }
+
+    fn find_plan(&self, step: &Step, aggregator: AccountId) -> Option<Arc<CollectorPlan>> {
+        let plan = self.collector.get_plan(aggregator);
+        plan.filter(|_| self.ranking.is_likely_primary(step, aggregator)).cloned()
+    }
+
+    /// Starts to collect for the bundle with `root`, if the member holds it from an aggregator that has named it.
+    fn open_collection(&mut self, step: &Step, root: Digest) {
+        if self.collector.is_collecting(&root) {
+            return;
+        }
+        for aggregator in self.endorser.iter_aggregators(&root) {
+            let plan = self.find_plan(step, aggregator);
+            if let Some(plan) = plan.filter(|plan| plan.find_served_group(step.member).is_some()) {
+                self.collector.open_collection(step, aggregator, root, plan);
             }
         }
     }
 
+    /// Sends the shares whose certificate is late to their aggregators.
+    fn resend_shares(&mut self, step: &mut Step) {
+        self.delegated_shares.retain_mut(
+            |DelegatedShares { aggregator, root, due_ms, messages }| {
+                let is_uncertified = self.endorser.holds_bundle(*aggregator, root);
+                if is_uncertified && step.poll_deadline(*due_ms) {
+                    messages.drain(..).for_each(|message| step.send(*aggregator, message));
+                }
+                is_uncertified && !messages.is_empty()
+            },
+        );
+    }
+
     /// Starts and sends the member's own bundles, and examines one of another aggregator.
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
+        self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);
-        self.own_certificates.extend(collector.advance(step, &ranking.topology, relay));
+        self.own_certificates.extend(collector.advance(step, ranking, relay));
         let bundles = aggregator.advance(step, chain, pacemaker, ranking);
         relay.advance(step, &mut chain.fetch_queue, pacemaker, ranking, bundles);
         endorser.advance(step, chain, pacemaker, ranking);

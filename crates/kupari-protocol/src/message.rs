@@ -7,6 +7,7 @@ mod failover;
 mod node;
 
 pub use crate::aggregation::message::AggregationMessage;
+pub use crate::aggregation::message::collectors::{CollectorGroup, CollectorPlan, PartialSum};
 pub use crate::aggregation::message::links::*;
 pub use crate::aggregation::message::relay::*;
 pub use crate::catch_up::message::CatchUpMessage;

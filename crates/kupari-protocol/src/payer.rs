@@ -130,7 +130,7 @@ impl Payer {
             self.resume_chain(step, ranking);
         }
         if self.signing.is_none() && self.has_room(step, chain, pacemaker) {
-            self.extend_chain(step, chain, pacemaker, batch_builder);
+            self.extend_chain(step, chain, pacemaker, ranking, batch_builder);
         }
         self.finish_payments(step, chain, batch_builder);
     }
@@ -218,11 +218,10 @@ impl Payer {
         if !self.session.can_continue(last.digest()) {
             return pending.len() < step.tuning.max_pending_batches;
         }
-        let age_ms = self.submitter.get_outstanding(step.now_ms()).map_or(0, |(_, age_ms)| age_ms);
         // A seal drops everything above a skip, so no member endorses payments above an uncertified one.
         !last.header().is_skip()
             && pending.len() + 1 < step.tuning.max_pending_batches
-            && age_ms < pacemaker.get_timeout_ms()
+            && self.submitter.is_on_time(step.now_ms(), pacemaker)
             && !self.submitter.is_stalled()
             && step.has_quorum_connected()
             && chain.get_endorsement_blocker(step).is_none()
@@ -233,13 +232,14 @@ impl Payer {
         step: &mut Step,
         chain: &Chain,
         pacemaker: &Pacemaker,
+        ranking: &Ranking,
         batch_builder: &mut BatchBuilder,
     ) {
         let outstanding = self.submitter.get_batches();
         let signed_count = outstanding.len();
         let head_digest = step.state().cut().get_head_digest(step.member);
         if self.session.can_continue(outstanding.last().map_or(head_digest, |last| last.digest())) {
-            self.continue_session(step, chain, pacemaker, batch_builder);
+            self.continue_session(step, chain, pacemaker, ranking, batch_builder);
         } else {
             build_skip(step, chain, outstanding, &self.session_tag);
             batch_builder.reset();
@@ -253,6 +253,7 @@ impl Payer {
         step: &mut Step,
         chain: &Chain,
         pacemaker: &Pacemaker,
+        ranking: &Ranking,
         batch_builder: &mut BatchBuilder,
     ) {
         if step.state().recovery().is_some() {
@@ -263,7 +264,7 @@ impl Payer {
             step.record(ChainRecord::FinishRecovery);
         }
         let is_idle = step.state().outbox().queue().is_empty() && !is_header_required(step, chain);
-        if is_idle || !self.submitter.is_batch_due(step, pacemaker) {
+        if is_idle || !self.submitter.is_batch_due(step, pacemaker, ranking) {
             return;
         }
         let ancestors = self.submitter.get_batches();

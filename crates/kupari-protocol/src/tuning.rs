@@ -1,8 +1,8 @@
 //! Timeouts and size limits. They affect speed and memory, never safety.
 
 use kupari_replication::Timeouts;
-use kupari_types::MAX_BATCH_PAYMENTS;
 use kupari_types::ledger::{FormatVersion, NEWEST_FORMAT_VERSION};
+use kupari_types::{MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS};
 
 /// A node's timeouts and size limits. The simulator shrinks them to reach rare paths.
 #[derive(Clone, Debug)]
@@ -21,11 +21,7 @@ pub struct Tuning {
     /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`]. One step builds it,
     /// so the default is lower: see `journal/decisions/rows-and-receipts.md`.
     pub max_batch_payments: usize,
-    /// The most uncertified headers of this member, at most [`kupari_types::MAX_LOCKED_HEADERS`].
-    ///
-    /// With 16, the simulated p99 over 80 ms round trips falls from about 400 to 310 ms. It is 1 because bundles
-    /// then cost more CPU time, and on two-core machines with three leaders each, the slowest fell seconds behind.
-    /// Raise it if all members have cores to spare: see `journal/measurements/pipelined-finality.md`.
+    /// The most uncertified headers of this member, at most [`MAX_LOCKED_HEADERS`].
     pub max_pending_batches: usize,
     /// The number of queued payments beyond which new ones are turned away.
     pub max_queued_payments: usize,
@@ -64,7 +60,7 @@ impl Default for Tuning {
             feed_checkpoint_bytes: 256 << 10,
             recent_bytes: 4 << 20,
             max_batch_payments: MAX_BATCH_PAYMENTS / 8,
-            max_pending_batches: 1,
+            max_pending_batches: MAX_LOCKED_HEADERS,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
             bundle_interval_us_per_member: 333,

@@ -61,6 +61,8 @@ struct Member {
     /// Whether a step waits for a core or runs on one.
     is_scheduled: bool,
     clock_error_ms: i64,
+    /// How many times longer its steps and tasks take than those of the modelled machine.
+    slowdown_factor: u64,
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
@@ -121,6 +123,7 @@ impl LoadSimulation {
                 sync_end_ms: 0,
                 is_scheduled: false,
                 clock_error_ms: 0,
+                slowdown_factor: 1,
                 cursor: Cursor::default(),
                 feed_request_id: None,
             }
@@ -279,7 +282,8 @@ impl LoadSimulation {
             _ => 1,
         };
         let message_count = input_count + effects.iter().map(count_messages).sum::<usize>();
-        let cost_us = compute_step_us(take_operation_counts(), message_count);
+        let cost_us = compute_step_us(take_operation_counts(), message_count)
+            * self.members[index].slowdown_factor;
         let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
         self.running_steps.schedule(end_ms - self.now_ms, (index, effects));
     }
@@ -325,7 +329,7 @@ impl LoadSimulation {
             }
             Effect::RunTask(task) => {
                 let input = Input::TaskCompleted(task.run());
-                let cost_us = compute_step_us(take_operation_counts(), 1);
+                let cost_us = compute_step_us(take_operation_counts(), 1) * member.slowdown_factor;
                 let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
                 self.delayed_inputs.schedule(end_ms - self.now_ms, (index, input));
             }

@@ -272,7 +272,6 @@ impl Creator<'_> {
                 max_direct_bytes: self.options.max_direct_bytes,
                 retained_batch_bytes: None,
                 receipt_backup_count: None,
-                max_pending_batches: None,
                 api: ApiConfig {
                     listen_address: get_listen_address(host, api_port),
                     allow_plaintext: host.is_some(),

@@ -10,6 +10,7 @@
 //! they name. Such a reduction adds no batch, so no further payer can spoil it. An omitted payer is
 //! excluded from later bundles, and collects its own quorum in a bundle that has nobody else's batch.
 
+mod delegation;
 mod round;
 mod suspects;
 #[cfg(test)]
@@ -20,12 +21,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, AccountSet, Batch, Digest, Epoch, Header, ShareLimits};
+use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Header, ShareLimits};
 
+use self::delegation::Delegation;
 use self::round::{BundleRound, Origin};
 use self::suspects::Suspects;
 use self::ticker::Ticker;
-use super::collector::select_collectors;
 use super::endorser::MAX_REDUCTION_COUNT;
 use super::queue::SubmissionQueue;
 use super::ranking::Ranking;
@@ -33,7 +34,7 @@ use super::relay::Relay;
 use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
-use crate::chain::pacemaker::{PLAN_LIFETIME_MS, Pacemaker};
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::{Validation, validate_batch, validate_chain};
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
@@ -73,10 +74,9 @@ pub(crate) struct Aggregator {
     suspects: Suspects,
     ticker: Ticker,
     next_solo_bundle_ms: u64,
-    next_collectors_ms: u64,
-    has_collectors: bool,
     /// The number of key changes under which `queue` is verified.
     key_change_count: usize,
+    pub delegation: Delegation,
 }
 
 impl Aggregator {
@@ -91,8 +91,7 @@ impl Aggregator {
             suspects: Suspects::default(),
             ticker: Ticker::default(),
             next_solo_bundle_ms: 0,
-            next_collectors_ms: 0,
-            has_collectors: false,
+            delegation: Delegation::default(),
         }
     }
 
@@ -172,17 +171,40 @@ impl Aggregator {
         }
     }
 
-    /// Returns whether `root` is that of an open round.
     pub fn handle_endorsement(
         &mut self,
-        step: &Step,
+        step: &mut Step,
+        ranking: &Ranking,
         from: AccountId,
         root: &Digest,
         epoch: Epoch,
         endorsement: Endorsement,
-    ) -> bool {
-        let round = self.rounds.iter_mut().find(|round| round.root == *root);
-        round.map(|round| round.shares.add(&step.membership, from, epoch, endorsement)).is_some()
+    ) {
+        if let Some(certificate) = self.delegation.handle_share(step, from, root) {
+            let time_ms = ranking.get_time_ms(step);
+            step.send(from, AggregationMessage::Certificate { certificate, time_ms });
+        } else if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
+            round.shares.add(&step.membership, from, epoch, endorsement);
+        }
+    }
+
+    /// Ends the delegated round of a collector's verified `certificate`.
+    pub fn handle_collected_certificate(
+        &mut self,
+        step: &mut Step,
+        certificate: &Arc<Certificate>,
+        time_ms: u64,
+    ) {
+        let Some(late_members) = self.delegation.finish_round(certificate) else { return };
+        for member in late_members.iter() {
+            step.send(
+                member,
+                AggregationMessage::Certificate { certificate: certificate.clone(), time_ms },
+            );
+        }
+        for round in self.rounds.extract_if(.., |round| round.root == certificate.root) {
+            self.suspects.release_payers(&round.suspected_payers);
+        }
     }
 
     pub fn handle_refusal(
@@ -243,8 +265,9 @@ impl Aggregator {
         for (payer, index) in
             std::mem::take(&mut self.unanswered).into_iter().filter(|_| is_answered)
         {
-            let report = self.ticker.create_report(step.now_ms());
-            step.send(payer, AggregationMessage::Queued { index, report });
+            if let Some(report) = self.ticker.poll_report(step.now_ms(), payer) {
+                step.send(payer, AggregationMessage::Queued { index, report });
+            }
         }
         // The member's own certificate or bundle may still be in the loopback.
         let is_unsettled = |message: &PeerMessage| {
@@ -377,17 +400,8 @@ impl Aggregator {
         let batches = self.queue.take_batches(step, chain, is_excluded);
         let payer_count = iter_chains(&batches).count();
         self.ticker.finish_tick(step, pacemaker, payer_count);
-        if payer_count > 0
-            && self.next_collectors_ms <= step.now_ms()
-            && ranking.is_likely_primary(step, step.member)
-        {
-            self.next_collectors_ms = step.now_ms() + 3 * PLAN_LIFETIME_MS;
-            let collectors = select_collectors(step, &ranking.topology);
-            if std::mem::replace(&mut self.has_collectors, collectors[0].is_some())
-                || self.has_collectors
-            {
-                step.broadcast(AggregationMessage::Collectors(collectors));
-            }
+        if payer_count > 0 && ranking.is_likely_primary(step, step.member) {
+            self.delegation.update_collectors(step, &ranking.topology);
         }
         batches
     }
@@ -419,6 +433,7 @@ impl Aggregator {
     ) {
         let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
         let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
+        self.delegation.start_round(round.root);
         // A repeated bundle keeps the shares that it has.
         if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {
             round.shares = std::mem::take(&mut earlier.shares);

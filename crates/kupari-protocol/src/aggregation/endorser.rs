@@ -178,6 +178,14 @@ impl Endorser {
         self.iter_from(aggregator).find(|held| held.tree.root() == *root)?.examined_ms
     }
 
+    /// Iterates over the aggregators from which the member holds the bundle with `root`.
+    pub fn iter_aggregators(&self, root: &Digest) -> impl Iterator<Item = AccountId> {
+        self.bundles
+            .iter()
+            .filter(move |held| held.tree.root() == *root)
+            .map(|held| held.aggregator)
+    }
+
     pub fn holds_bundle(&self, aggregator: AccountId, root: &Digest) -> bool {
         self.iter_from(aggregator).any(|held| held.tree.root() == *root)
     }

@@ -9,6 +9,7 @@ use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
+use crate::chain::verified::verify_certificate;
 use crate::message::Bundle;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -104,26 +105,46 @@ impl Aggregation {
                 self.link_reporter.handle_ack(step.now_ms(), &self.ranking.topology, from, nonce);
             }
             AggregationMessage::Endorse { root, epoch, endorsement } => {
-                if !self.aggregator.handle_endorsement(step, from, &root, epoch, endorsement) {
-                    self.collector.handle_endorsement(step, from, root, epoch, endorsement);
-                }
+                self.aggregator.handle_endorsement(
+                    step,
+                    &self.ranking,
+                    from,
+                    &root,
+                    epoch,
+                    endorsement,
+                );
+                self.open_collection(step, root);
+                self.collector.handle_endorsement(step, from, root, epoch, endorsement);
             }
+            AggregationMessage::PartialSum(sum) => self.collector.handle_sum(step, from, sum),
             AggregationMessage::Queued { index, report } => {
                 return Ok(Some(AggregationEvent::Queued { index, report }));
             }
-            AggregationMessage::Collectors(collectors) => {
-                if !collectors.iter().flatten().all(|&it| step.membership.registry.contains(it)) {
-                    return Err(InvalidData::UNKNOWN_COLLECTOR);
+            AggregationMessage::Collectors(plan) => {
+                if !plan.is_well_formed(&step.membership) {
+                    return Err(InvalidData("malformed plan of collectors"));
                 }
-                self.collector.set_collectors(from, collectors);
+                self.collector.set_plan(from, plan);
             }
-            AggregationMessage::CollectedCertificate { aggregator, certificate } => {
-                // If the bundle is late, the aggregator's own certificate waits for it.
-                if self.collector.iter_collectors(aggregator).any(|collector| collector == from) {
-                    let outcome = self.apply_certificate(step, chain, aggregator, &certificate)?;
+            AggregationMessage::CollectedCertificate { aggregator, certificate, time_ms } => {
+                if let Some(plan) = self.collector.get_plan(aggregator)
+                    && plan.find_served_group(from).is_some()
+                {
+                    let outcome = match plan.is_delegated {
+                        true => self.handle_delegated_certificate(
+                            step,
+                            chain,
+                            aggregator,
+                            certificate,
+                            time_ms,
+                        )?,
+                        // If the bundle is late, the aggregator's own certificate waits for it.
+                        false => self.apply_certificate(step, chain, aggregator, &certificate)?,
+                    };
                     return Ok(outcome.map(AggregationEvent::Certified));
                 }
             }
+            AggregationMessage::Resign => self.ranking.mark_resigned(step, from),
             AggregationMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
             }
@@ -139,6 +160,28 @@ impl Aggregation {
             }
         }
         Ok(None)
+    }
+
+    /// Treats a collector's `certificate` as the aggregator's. It is verified first, so that the aggregator is
+    /// never blamed for it.
+    fn handle_delegated_certificate(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        aggregator: AccountId,
+        certificate: Arc<Certificate>,
+        time_ms: u64,
+    ) -> Result<Option<CertificateOutcome>, InvalidData> {
+        if self.certified_roots.iter().any(|it| (it.0, it.1) == (aggregator, certificate.root)) {
+            return Ok(None);
+        }
+        if !self.own_certificates.iter().any(|own| **own == certificate) {
+            verify_certificate(&mut chain.verifier, certificate.clone())?;
+        }
+        if aggregator == step.member {
+            self.aggregator.handle_collected_certificate(step, &certificate, time_ms);
+        }
+        self.handle_certificate(step, chain, aggregator, &certificate, time_ms)
     }
 
     fn handle_certificate(
@@ -188,7 +231,7 @@ impl Aggregation {
         let certified =
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
-        self.collector.close_collection(&certificate.root);
+        self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
         self.ranking.handle_certificate(step, aggregator);
         let (payer_count, round_ms) =
             (certified.new_payers.len(), step.now_ms() - certified.received_ms);
@@ -200,6 +243,12 @@ impl Aggregation {
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
             self.pacemaker.handle_round(aggregator, round_ms);
+            let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
+            self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
+            if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
+            {
+                step.broadcast(AggregationMessage::Resign);
+            }
             self.pacemaker.handle_certificate(
                 step.now_ms(),
                 payer_count,

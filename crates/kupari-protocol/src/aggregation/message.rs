@@ -1,5 +1,6 @@
 //! The peer messages of aggregators, relays and endorsers.
 
+pub(crate) mod collectors;
 pub(crate) mod links;
 pub(crate) mod relay;
 
@@ -18,8 +19,8 @@ use crate::formats::limits::{
     BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
 };
 use crate::message::{
-    Bundle, BundleNotice, LinkReport, MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES,
-    Objection, RelayTask, Shard, SignedNotice,
+    Bundle, BundleNotice, CollectorPlan, LinkReport, MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES,
+    MAX_SHARD_BYTES, Objection, PartialSum, RelayTask, Shard, SignedNotice,
 };
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
@@ -127,15 +128,21 @@ define_tagged_enum! {
             /// When it arrived, and when bundles leave.
             report: TickReport,
         } = 51,
-        /// Names the members that get the shares of the sender's bundles too.
-        Collectors([Option<AccountId>; 2]) = 52,
+        /// Names the members that get the shares of the sender's bundles.
+        Collectors(Arc<CollectorPlan>) = 52,
         /// Certifies a bundle of an aggregator that has named the sender as a collector.
         CollectedCertificate {
             /// The sender of the bundle.
             aggregator: AccountId,
             /// The certificate.
             certificate: Arc<Certificate>,
+            /// As in `Certificate`.
+            time_ms: u64,
         } = 53,
+        /// Gives up the sender's turn, because its rounds are longer than those of the aggregators before it.
+        Resign = 54,
+        /// Passes a collector's shares to the collector of another group.
+        PartialSum(Arc<PartialSum>) = 55,
     }
 }
 
@@ -155,6 +162,8 @@ impl MessageLimits for AggregationMessage {
                 ("collected_certificate", Bundles, ROUND_LIFETIME_MS)
             }
             Self::Collectors(_) => ("collectors", Control, ROUND_LIFETIME_MS),
+            Self::PartialSum(_) => ("partial_sum", Control, ROUND_LIFETIME_MS),
+            Self::Resign => ("resign", Control, LIFETIME_MS),
             Self::Queued { .. } => ("queued", Control, ROUND_LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
@@ -204,10 +213,12 @@ impl MessageLimits for AggregationMessage {
             // An answer is as long as its request.
             Self::Echo(_) | Self::EchoReply(_) => (0, Linear),
             // Each replaces the sender's previous one.
-            Self::LinkReport { .. } => (list_bytes, Linear),
-            Self::LinkReportAck(_) | Self::Collectors(_) | Self::Queued { .. } => (0, Linear),
+            Self::LinkReport { .. } | Self::Collectors(_) => (list_bytes, Linear),
+            // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
+            Self::PartialSum(_) => (0, Paced),
+            Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
             // Affects only what the sender gets.
-            Self::MissingShards { .. } | Self::FetchNotice(_) => (0, Linear),
+            Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

@@ -32,6 +32,8 @@ use crate::step::ledger_clock::LedgerClock;
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
+/// A member that resigns may be standing in for the few before it.
+const RESIGNED_TURN_COUNT: u64 = 4;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
 const EXPECTED_SLOT_COUNTS: [u64; 2] = [6, 2];
 
@@ -42,6 +44,8 @@ struct Penalty {
     /// It failed to get this member's batch certified in time, which counts before this turn.
     late_until_turn: u64,
     return_count: u32,
+    /// It has given up its turns before this one.
+    resigned_until_turn: u64,
 }
 
 impl Penalty {
@@ -141,8 +145,11 @@ impl Ranking {
 
     /// Iterates over the usable aggregators, best first.
     pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
-        self.iter_reachable(step, 0)
-            .filter(|&member| member == step.member || !self.get_penalty(step, member).is_late())
+        self.iter_reachable(step, 0).filter(|&member| {
+            let penalty = self.get_penalty(step, member);
+            penalty.resigned_until_turn <= penalty.turn
+                && (member == step.member || !penalty.is_late())
+        })
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
@@ -175,8 +182,8 @@ impl Ranking {
             return penalty;
         }
         // A clock that was set back must not lengthen the penalty.
-        let late_until_turn = if penalty.turn < turn { penalty.late_until_turn } else { 0 };
-        Penalty { turn, late_until_turn, ..Penalty::default() }
+        let kept = if penalty.turn < turn { penalty } else { Penalty::default() };
+        Penalty { turn, return_count: 0, ..kept }
     }
 
     fn update_penalty(&mut self, step: &Step, member: AccountId) -> &mut Penalty {
@@ -192,6 +199,12 @@ impl Ranking {
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
         let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
+    }
+
+    /// Skips `member` until its own turn is over.
+    pub fn mark_resigned(&mut self, step: &Step, member: AccountId) {
+        let penalty = self.update_penalty(step, member);
+        penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
     }
 
     /// Takes a certificate of `aggregator` as evidence that other payers are using it.

@@ -13,6 +13,13 @@ type Share = (AccountId, Endorsement);
 /// pairing check, and every member waits while the aggregator does it.
 const CHUNK_SIZE: usize = 16;
 
+fn add_shares(membership: &Membership, shares: &[Share]) -> Option<Endorsement> {
+    membership
+        .registry
+        .verifier()
+        .aggregate_endorsements(&Vec::from_iter(shares.iter().map(|it| it.1)))
+}
+
 /// The result of one [`ShareCollector::check_shares`].
 pub(crate) enum ShareCheck {
     Waiting,
@@ -28,17 +35,53 @@ pub(crate) enum ShareCheck {
 pub(crate) struct ShareCollector(BTreeMap<Epoch, EpochShares>);
 
 impl ShareCollector {
-    /// Adds the share of `from`, if it counts in `epoch` and that is one of the latest two.
+    /// Returns whether `signer` counts in `epoch`, and that is one of the latest two.
+    pub fn is_counted(membership: &Membership, signer: AccountId, epoch: Epoch) -> bool {
+        membership.is_endorser(epoch, signer) && membership.epoch() <= epoch + 1
+    }
+
+    /// Adds the share of `from` and returns true, if it counts and is its first in `epoch`.
     pub fn add(
         &mut self,
         membership: &Membership,
         from: AccountId,
         epoch: Epoch,
         endorsement: Endorsement,
-    ) {
-        if membership.is_endorser(epoch, from) && membership.epoch() <= epoch + 1 {
-            self.0.entry(epoch).or_default().add(from, endorsement);
-        }
+    ) -> bool {
+        Self::is_counted(membership, from, epoch)
+            && self.0.entry(epoch).or_default().add(from, endorsement)
+    }
+
+    /// Iterates over the epochs, each with the senders whose shares are not known to be invalid.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = (Epoch, &MemberSet)> {
+        self.0.iter().map(|(&epoch, shares)| (epoch, &shares.candidates))
+    }
+
+    /// Iterates over the epochs, each with its candidates and the sum of their shares, which may be invalid.
+    pub fn iter_sums(
+        &mut self,
+        membership: &Membership,
+    ) -> impl Iterator<Item = (Epoch, MemberSet, Endorsement)> {
+        self.0.iter_mut().filter_map(|(&epoch, shares)| {
+            Some((epoch, shares.candidates.clone(), shares.compute_sum(membership)?))
+        })
+    }
+
+    pub fn has_unchecked_shares(&self) -> bool {
+        self.0
+            .values()
+            .any(|shares| !shares.unchecked.is_empty() || !shares.suspect_groups.is_empty())
+    }
+
+    /// Like [`Self::check_shares`], however few the unchecked shares are.
+    pub fn check_all_shares(
+        &mut self,
+        membership: &Membership,
+        root: &Digest,
+        is_likely_valid: impl Fn(AccountId) -> bool,
+    ) -> ShareCheck {
+        self.0.values_mut().for_each(|shares| shares.is_check_due = !shares.unchecked.is_empty());
+        self.check_shares(membership, root, is_likely_valid)
     }
 
     /// Returns the most shares of one epoch that are not known to be invalid.
@@ -79,14 +122,35 @@ struct EpochShares {
     /// Set by the first check.
     verified: Option<VerifiedShares>,
     has_failed_check: bool,
+    is_check_due: bool,
 }
 
 impl EpochShares {
-    fn add(&mut self, from: AccountId, endorsement: Endorsement) {
-        if self.senders.insert(from) {
+    fn add(&mut self, from: AccountId, endorsement: Endorsement) -> bool {
+        let is_new = self.senders.insert(from);
+        if is_new {
             self.candidates.insert(from);
             self.unchecked.push((from, endorsement));
         }
+        is_new
+    }
+
+    /// Returns the sum of the candidates' shares, unless one is malformed or some are suspects.
+    fn compute_sum(&mut self, membership: &Membership) -> Option<Endorsement> {
+        let mut terms: Vec<_> =
+            self.list_unchecked_terms(membership).into_iter().collect::<Option<_>>()?;
+        terms.extend(self.verified.as_ref().and_then(|verified| verified.compute_sum(membership)));
+        let is_complete = self.suspect_groups.is_empty() && !terms.is_empty();
+        is_complete.then(|| membership.registry.verifier().aggregate_endorsements(&terms))?
+    }
+
+    /// Returns the sums of the chunks of `unchecked`, followed by its remaining shares.
+    fn list_unchecked_terms(&mut self, membership: &Membership) -> Vec<Option<Endorsement>> {
+        let chunks = self.unchecked.chunks_exact(CHUNK_SIZE);
+        let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
+        self.chunk_sums
+            .extend(chunks.skip(self.chunk_sums.len()).map(|it| add_shares(membership, it)));
+        self.chunk_sums.iter().copied().chain(remainder).collect()
     }
 
     /// Does at most one pairing check, so that bad shares cannot stall the node's other work.
@@ -102,37 +166,35 @@ impl EpochShares {
         root: &Digest,
         is_likely_valid: impl Fn(AccountId) -> bool,
     ) -> ShareCheck {
-        let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root, epoch));
+        let verified_count = self.verified.as_ref().map_or(0, VerifiedShares::signer_count);
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
             // In a joint epoch, a quorum of one committee may be verified without a certificate.
             if likely_count > 0
-                && verified.signer_count() + likely_count >= membership.committee.quorum_size()
+                && verified_count + likely_count >= membership.committee.quorum_size()
             {
                 let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
                 self.suspect_groups.push(likely_shares.collect());
                 self.chunk_sums.clear();
             }
         }
-        let verifier = membership.registry.verifier();
-        let add_shares = |shares: &[Share]| {
-            verifier.aggregate_endorsements(&shares.iter().map(|share| share.1).collect::<Vec<_>>())
-        };
-        let chunks = self.unchecked.chunks_exact(CHUNK_SIZE);
-        let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
-        self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
+        let terms = self.list_unchecked_terms(membership);
+        let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root, epoch));
         let is_chunk_due =
             !self.chunk_sums.is_empty() && (self.has_failed_check || verified.signer_count() == 0);
         let has_quorum = membership.has_quorum(epoch, &self.candidates);
-        if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
+        if !has_quorum && !is_chunk_due && !self.is_check_due && self.suspect_groups.is_empty() {
             return ShareCheck::Waiting;
         }
         let (sum, mut group) = match self.suspect_groups.pop() {
-            Some(group) => (add_shares(&group), group),
+            Some(group) => (add_shares(membership, &group), group),
             None => {
-                let terms: Option<Vec<_>> = self.chunk_sums.drain(..).chain(remainder).collect();
-                let sum = terms.and_then(|terms| verifier.aggregate_endorsements(&terms));
+                self.chunk_sums.clear();
+                let terms: Option<Vec<_>> = terms.into_iter().collect();
+                let sum = terms.and_then(|terms| {
+                    membership.registry.verifier().aggregate_endorsements(&terms)
+                });
                 (sum, std::mem::take(&mut self.unchecked))
             }
         };

@@ -31,6 +31,9 @@ use crate::step::invalid::InvalidData;
 const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
 /// An answer ends with the payer that exceeds this size, and omits a larger view.
 pub(super) const MAX_PAGE_BYTES: usize = 6 << 20;
+/// An answer to a request for all batches is compact if it would have more than both of these.
+const FULL_BATCHES_PER_PAYER: usize = 6;
+const MIN_FULL_BATCH_COUNT: usize = 128;
 /// The most batches in an answer. Further payers get an entry.
 pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 /// How long the verification of an answer holds back the next request.
@@ -150,6 +153,14 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
         let start = step.now_ms().wrapping_mul(0x9E37_79B9) as usize % payers.len();
         payers.rotate_left(start);
     }
+    // The requester cannot know how far behind it is, and seconds of batches would block a slow link for long.
+    let count_retained =
+        |&payer: &AccountId| chain.recent.iter_from(payer, request.indexes.get(payer) + 1).len();
+    let payer_count = payers.len().max(step.membership.registry.account_count());
+    let max_count = (FULL_BATCHES_PER_PAYER * payer_count).max(MIN_FULL_BATCH_COUNT);
+    let is_compact = request.scope == CutScope::Compact
+        || request.scope == CutScope::Full
+            && payers.iter().map(count_retained).sum::<usize>() > max_count;
     let mut byte_count = 0;
     for payer in payers {
         if request.scope == CutScope::Small && byte_count > MAX_SMALL_UPDATE_BYTES {
@@ -168,7 +179,7 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
         let count_entry_bytes = || get_encoded_size(&cut.get_entry(payer));
         if iter_retained().len() as u64 != missing_count
             || update.batches.len() + iter_retained().len() > MAX_UPDATE_BATCHES
-            || request.scope == CutScope::Compact && count_entry_bytes() < count_batch_bytes()
+            || is_compact && count_entry_bytes() < count_batch_bytes()
             || count_batch_bytes() > MAX_PAGE_BYTES / 2
         {
             byte_count += count_entry_bytes();

@@ -6,12 +6,13 @@
 //!
 //! # Why the interval settles under overload
 //!
-//! The interval is twice the part of a round that distance does not explain. When bundles come faster
+//! The interval is twice the time by which a round exceeds 1.5 times its distance. It ignores less, because each change
+//! costs the payers their phase. When bundles come faster
 //! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
 //! rounds stop overlapping and it no longer grows.
 //!
-//! If a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
-//! its own. The network then runs in [waves](wave). A busy network always does if payers do not pipeline.
+//! If the members are near and a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
+//! its own. The network then runs in [waves](wave).
 
 pub(crate) mod ticks;
 mod wave;
@@ -27,6 +28,8 @@ use crate::Tuning;
 pub(crate) const TICKING_PAYER_COUNT: usize = 4;
 /// The aggregator of a bundle of this many payers has no time to spare.
 const BUSY_PAYER_COUNT: usize = 16;
+/// The backup slots of this many payers overload two-core machines.
+const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
 const DISTANT_INTERVAL_MS: u64 = 100;
 const MAX_INTERVAL_MS: u64 = 1_000;
@@ -44,6 +47,10 @@ pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
 /// The aggregators whose rounds bound the round time: the latest, and three before it.
 const ROUND_SOURCE_COUNT: usize = 4;
+/// Further apart, members share no cores. A slow aggregator alone would then wait for a wave, and its payers time out.
+const MAX_WAVE_DISTANCE_MS: u64 = 40;
+/// An aggregator resigns once it has had this many more slow rounds than others.
+const MAX_SLOW_ROUND_COUNT: u32 = 6;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
 const ROUND_SLACK_MS: u64 = 25;
 
@@ -82,8 +89,6 @@ pub(crate) struct RoundTrips {
 pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
     min_interval_ms: u64,
-    /// Whether a payer may have several batches in flight. If not, a timer gains nothing over waves.
-    is_pipelined: bool,
     /// The time from a bundle to its certificate.
     round: Estimate,
     /// The same for each of the latest aggregators by itself, latest first.
@@ -92,7 +97,13 @@ pub(crate) struct Pacemaker {
     commit: Estimate,
     round_trips: RoundTrips,
     ticking_until_ms: u64,
+    /// When the latest certified bundle left its aggregator.
+    tick_ms: u64,
+    /// Rises with each slow round of the latest aggregator, and falls with each other one.
+    slow_round_count: u32,
     busy_until_ms: u64,
+    /// The number of payers in the latest large bundles. It falls slowly.
+    busy_payer_count: usize,
     serving_until_ms: u64,
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
@@ -107,13 +118,15 @@ impl Pacemaker {
         Self {
             min_timeout_ms: tuning.min_hedge_ms,
             min_interval_ms: min_interval_us.div_ceil(1_000),
-            is_pipelined: tuning.max_pending_batches > 1,
             round: Estimate { value_us: 2 * min_interval_us },
             rounds_by_aggregator: VecDeque::new(),
             commit: Estimate::default(),
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
+            tick_ms: 0,
+            slow_round_count: 0,
             busy_until_ms: 0,
+            busy_payer_count: 0,
             serving_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
@@ -154,6 +167,16 @@ impl Pacemaker {
         round.add_sample(duration_ms);
         rounds.truncate(ROUND_SOURCE_COUNT - 1);
         rounds.push_front((aggregator, round));
+        // An aggregator's round includes the bundle's way to the others, which theirs do not.
+        let previous_ms = rounds.iter().skip(1).map(|(_, round)| round.get_ms()).min().unwrap_or(0);
+        let distance_ms = self.get_distance_ms();
+        let limit_ms = (distance_ms * 3 / 2).max(previous_ms + distance_ms / 2) + ROUND_SLACK_MS;
+        let count = if position == Some(0) { self.slow_round_count } else { 0 };
+        self.slow_round_count = match duration_ms / limit_ms {
+            0 => count.saturating_sub(1),
+            1 => count + 1,
+            _ => count + 3,
+        };
     }
 
     pub fn handle_commit(&mut self, duration_ms: u64) {
@@ -171,19 +194,18 @@ impl Pacemaker {
         base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms)
     }
 
-    /// Returns the latest wave, if many payers are active and pipelining is off or gains little. An overloaded
+    /// Returns the latest wave, if many payers are active and pipelining gains little. An overloaded
     /// member sees the certificates too late to follow it.
     pub fn get_wave(&self, now_ms: u64) -> Option<&Wave> {
-        let is_mostly_work = self.get_round_ms() > 3 * self.get_distance_ms();
-        ((is_mostly_work || !self.is_pipelined)
-            && !self.is_overloaded
-            && now_ms < self.busy_until_ms)
-            .then_some(&self.wave)
+        let distance_ms = self.get_distance_ms();
+        let is_mostly_work =
+            distance_ms <= MAX_WAVE_DISTANCE_MS && self.get_round_ms() > 3 * distance_ms;
+        (is_mostly_work && !self.is_overloaded && now_ms < self.busy_until_ms).then_some(&self.wave)
     }
 
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
-        let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms());
+        let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
         let base_ms = self.min_interval_ms.max(distant_ms);
         overload_ms.min(MAX_INTERVAL_MS).max(base_ms)
@@ -235,6 +257,14 @@ impl Pacemaker {
         ((MIN_SLOT_MS * slot_count.next_power_of_two()) << doubling_count).min(MAX_SLOT_MS)
     }
 
+    /// Returns how long a late payer relies on its next primary alone. If all payers of a large network use slots,
+    /// those bundles keep every member late, so the delay grows with the payers of the latest large bundle.
+    pub fn get_first_slot_delay_ms(&self, now_ms: u64) -> u64 {
+        let is_recent = now_ms < self.busy_until_ms + 2 * self.get_timeout_ms();
+        let payer_count = if is_recent { self.busy_payer_count.min(STORM_PAYER_COUNT) } else { 0 };
+        self.get_timeout_ms() * payer_count as u64 / STORM_PAYER_COUNT as u64
+    }
+
     /// Returns the additional time for a further primary, if a batch had been late for `late_ms` when it got it.
     pub fn get_retry_backoff_ms(&self, late_ms: u64) -> u64 {
         (late_ms / 2).min(MAX_RETRY_DELAY_MS.saturating_sub(self.get_timeout_ms()))
@@ -266,10 +296,8 @@ impl Pacemaker {
         }
         if payer_count >= BUSY_PAYER_COUNT {
             self.busy_until_ms = now_ms + self.get_timeout_ms();
-            self.serving_until_ms = match self.is_pipelined {
-                true => now_ms + self.get_silence_timeout_ms(),
-                false => self.busy_until_ms,
-            };
+            self.busy_payer_count = payer_count.max(self.busy_payer_count * 15 / 16);
+            self.serving_until_ms = now_ms + self.get_silence_timeout_ms();
         }
         if is_primary {
             self.wave.start_next(now_ms, payer_count, self.get_round_ms());
@@ -281,8 +309,26 @@ impl Pacemaker {
         now_ms < self.ticking_until_ms
     }
 
-    pub fn is_pipelined(&self) -> bool {
-        self.is_pipelined
+    /// Notes when the aggregator of a certified bundle sent it.
+    pub fn handle_tick(&mut self, tick_ms: u64) {
+        self.tick_ms = tick_ms;
+    }
+
+    /// Returns the first time from `now_ms` on that continues the latest aggregator's ticks.
+    pub fn find_next_tick_ms(&self, now_ms: u64, interval_ms: u64) -> u64 {
+        self.tick_ms + now_ms.saturating_sub(self.tick_ms).next_multiple_of(interval_ms.max(1))
+    }
+
+    /// Returns whether the latest aggregator, which serves many distant payers, is much slower than one of those before it.
+    pub fn is_outpaced(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms
+            && self.get_wave(now_ms).is_none()
+            && self.slow_round_count >= MAX_SLOW_ROUND_COUNT
+    }
+
+    /// Returns how long after its share an endorser waits for a collector's certificate.
+    pub fn get_collector_timeout_ms(&self) -> u64 {
+        self.get_round_ms().max(self.round_trips.quorum_ms) + self.get_interval_ms()
     }
 
     /// Returns by when a busy aggregator that still works has sent its next certificate.
@@ -313,7 +359,7 @@ mod tests {
         let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
         pacemaker.set_round_trips(UNIFORM);
         for (aggregator, round_ms, commit_ms, expected_ms) in
-            [(1, 85, 10, 100..=100), (2, 800, 10, 100..=112), (3, 250, 60, 340..=342)]
+            [(1, 85, 10, 100..=100), (2, 800, 10, 100..=112), (3, 250, 60, 260..=262)]
         {
             (0..50).for_each(|_| pacemaker.handle_commit(commit_ms));
             run_rounds(&mut pacemaker, aggregator, round_ms);

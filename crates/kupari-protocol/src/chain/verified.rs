@@ -121,6 +121,15 @@ impl VerifiedShares {
         self.signers.len()
     }
 
+    /// Returns the sum of the shares, unless there is none.
+    pub fn compute_sum(&self, membership: &Membership) -> Option<Endorsement> {
+        membership
+            .registry
+            .verifier()
+            .aggregate_endorsements(&self.sums)
+            .filter(|_| !self.sums.is_empty())
+    }
+
     /// Adds `sum` and returns true, if it is the sum of the endorsements of the new `signers`.
     pub fn add_group(
         &mut self,

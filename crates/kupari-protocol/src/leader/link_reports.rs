@@ -4,6 +4,7 @@ use kupari_types::AccountId;
 use rand::RngExt;
 
 use super::Leader;
+use crate::aggregation::Aggregation;
 use crate::aggregation::topology::LocalConditions;
 use crate::message::AggregationMessage;
 
@@ -30,6 +31,13 @@ impl Leader {
             && requests.is_slow(step.now_ms());
         if !requests.is_overloaded() && (is_untested || !step.has_quorum_connected()) {
             return;
+        }
+        // A new aggregator has enough to do without this broadcast.
+        let Aggregation { pacemaker, ranking, aggregator, .. } = &mut self.aggregation;
+        if pacemaker.is_ticking(step.now_ms())
+            && ranking.iter_usable(step).nth(1) == Some(step.member)
+        {
+            aggregator.delegation.update_collectors(step, &ranking.topology);
         }
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_count() - 1,

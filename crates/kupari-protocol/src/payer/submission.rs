@@ -43,6 +43,8 @@ struct Backup {
     started_ms: u64,
     /// On the ledger's clock.
     slot_start_ms: Option<u64>,
+    /// No slot is used before this.
+    first_slot_ms: u64,
     solo_round_ms: u64,
     solo_round_count: u32,
 }
@@ -58,6 +60,8 @@ pub(crate) struct Submitter {
     primary: Option<Primary>,
     backup: Option<Backup>,
     ticks: TickTracker,
+    /// The aggregator whose ticks those are.
+    timed_aggregator: Option<AccountId>,
     /// When the next batch is built, while there is something to batch.
     build_ms: Option<u64>,
     /// When the latest batch was due.
@@ -80,6 +84,13 @@ impl Submitter {
         Some((self.batches.first()?.header(), now_ms - self.waiting_since_ms))
     }
 
+    /// Returns whether no outstanding batch is older than a working aggregator explains. Further ones would only
+    /// multiply what a retry sends.
+    pub fn is_on_time(&self, now_ms: u64, pacemaker: &Pacemaker) -> bool {
+        let first_ms = self.submitted_times_ms.first();
+        first_ms.is_none_or(|first_ms| now_ms < first_ms + pacemaker.get_silence_timeout_ms())
+    }
+
     /// Returns whether the first outstanding batch has outlasted several aggregators.
     pub fn is_stalled(&self) -> bool {
         self.backup.as_ref().is_some_and(|backup| backup.solo_round_count > 0)
@@ -87,8 +98,14 @@ impl Submitter {
 
     /// Returns whether to build the next batch in this step, and otherwise schedules the step that does.
     /// The payer calls it only if it has something to batch and room in its window.
-    pub fn is_batch_due(&mut self, step: &mut Step, pacemaker: &Pacemaker) -> bool {
+    pub fn is_batch_due(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+    ) -> bool {
         let now_ms = step.now_ms();
+        self.aim_at_aggregator(step, ranking);
         let is_idle = self.batches.is_empty() && !pacemaker.is_ticking(now_ms);
         // A link that cannot carry the bundles cannot carry a window to every aggregator either.
         if pacemaker.is_overloaded() && !self.batches.is_empty() {
@@ -104,6 +121,7 @@ impl Submitter {
             step.wake_at(pacemaker.get_busy_until_ms());
             return is_wave_start || is_overdue;
         }
+
         let build_ms = *self.build_ms.get_or_insert_with(|| {
             let interval_ms = pacemaker.get_interval_ms();
             // Each slot's bundle repeats all uncertified batches, so fewer are built meanwhile.
@@ -118,6 +136,17 @@ impl Submitter {
             (self.build_ms, self.due_ms) = (None, Some(now_ms));
         }
         is_due
+    }
+
+    /// Times the next batches for the selected aggregator.
+    fn aim_at_aggregator(&mut self, step: &Step, ranking: &Ranking) {
+        let new = ranking.select_aggregator(step);
+        if let Some(old) = self.timed_aggregator.replace(new).filter(|&old| old != new) {
+            let [old_ms, new_ms] =
+                [old, new].map(|it| i64::from(ranking.topology.get_base_round_trip_ms(it)));
+            self.ticks.change_aggregator((new_ms - old_ms) / 2);
+            self.build_ms = None;
+        }
     }
 
     /// Submits a signed `batch` that extends the outstanding ones.
@@ -159,7 +188,9 @@ impl Submitter {
             return;
         };
         primary.heard_ms = now_ms;
-        if let Some((_, built_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next() {
+        if let Some((_, built_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next()
+            && self.timed_aggregator == Some(aggregator)
+        {
             self.ticks.handle_report(now_ms, built_ms, report, 2 * pacemaker.get_interval_ms());
             // The new phase applies to the next batch, unless that is about to be built.
             self.build_ms.take_if(|build_ms| *build_ms > now_ms + pacemaker.get_interval_ms() / 4);
@@ -191,9 +222,15 @@ impl Submitter {
             return;
         }
         let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
-        self.follow_ranking(step, ranking);
+        // An aggregator whose turn has ended still bundles what it has.
+        let is_handover = |primary: &Primary| {
+            self.backup.is_none() && ranking.is_likely_primary(step, primary.aggregator)
+        };
+        if !self.primary.as_ref().is_some_and(is_handover) {
+            self.follow_ranking(step, ranking);
+        }
         let timeout_ms = pacemaker.get_timeout_ms();
-        let is_backup_due = match step.poll_deadline(pacemaker.get_serving_until_ms()) {
+        let is_backup_due = match step.poll_deadline(self.get_serving_until_ms(pacemaker)) {
             true => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
             false => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
         };
@@ -202,6 +239,7 @@ impl Submitter {
                 last_index: last.header().index,
                 started_ms: now_ms,
                 slot_start_ms: None,
+                first_slot_ms: now_ms + pacemaker.get_first_slot_delay_ms(now_ms),
                 solo_round_ms: now_ms + pacemaker.get_solo_round_delay_ms(0),
                 solo_round_count: 0,
             });
@@ -231,6 +269,15 @@ impl Submitter {
         self.waiting_since_ms = step.now_ms();
     }
 
+    /// Returns until when the primary counts as slow instead of faulty: longer after the latest large certificate
+    /// if it still sends bundles.
+    fn get_serving_until_ms(&self, pacemaker: &Pacemaker) -> u64 {
+        let heard_ms = self.primary.as_ref().map_or(0, |primary| primary.heard_ms);
+        let until_ms = pacemaker.get_serving_until_ms();
+        (heard_ms + pacemaker.get_silence_timeout_ms())
+            .clamp(until_ms, until_ms + pacemaker.get_timeout_ms())
+    }
+
     /// Leaves the primary and returns true, if it is silent or has had the first batch for too long.
     fn poll_primary_timeout(
         &mut self,
@@ -240,12 +287,9 @@ impl Submitter {
     ) -> bool {
         let Some(primary) = &self.primary else { return false };
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
-        let is_busy = !step.poll_deadline(pacemaker.get_serving_until_ms());
+        let is_busy = !step.poll_deadline(self.get_serving_until_ms(pacemaker));
         let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
-        // An aggregator on a timer answers every batch, but one that runs in waves does not.
-        let silence_factor = if pacemaker.is_pipelined() { 1 } else { factor };
-        let silence_ms =
-            sent_ms.max(primary.heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
+        let silence_ms = sent_ms.max(primary.heard_ms) + pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
@@ -264,14 +308,18 @@ impl Submitter {
     fn follow_ranking(&mut self, step: &mut Step, ranking: &Ranking) {
         let aggregator = ranking.select_aggregator(step);
         if self.primary.as_ref().is_none_or(|primary| primary.aggregator != aggregator) {
-            self.primary = Some(Primary {
+            let new = Primary {
                 aggregator,
                 since_ms: step.now_ms(),
                 heard_ms: 0,
                 unanswered: Vec::new(),
-            });
-            self.ticks.change_aggregator();
-            send_batches(step, aggregator, &self.batches);
+            };
+            // After a handover, the new aggregator has locked what the payer has.
+            let is_handover = self.primary.replace(new).is_some() && self.backup.is_none();
+            let locks = &step.state().get_locked_chain(step.member).batches;
+            let is_locked = |batch: &&Arc<Batch>| is_handover && locks.contains(batch);
+            let locked_count = self.batches.iter().take_while(is_locked).count();
+            send_batches(step, aggregator, &self.batches[locked_count..]);
             step.wake_at(0);
         }
     }
@@ -292,7 +340,8 @@ impl Submitter {
         let is_useful = slot_ms < MAX_SLOT_MS && !pacemaker.is_overloaded();
         // Every aggregator that has the proof excludes such a payer.
         let is_excluded = chain.has_conflicting_headers(step, step.member);
-        if backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms)
+        if step.poll_deadline(backup.first_slot_ms)
+            && backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms)
             && !is_excluded
             && is_useful
         {

@@ -38,7 +38,7 @@ pub struct LoadOptions {
     #[arg(long)]
     pub shared_cores: Option<std::num::NonZeroUsize>,
     /// The most uncertified headers of a payer. With 1, each waits for the previous certificate.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=16))]
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=16))]
     pub window: u8,
     /// Makes a third of the members Byzantine. Only the others get the load.
     #[arg(long, value_enum)]

@@ -1,3 +1,5 @@
+mod collectors;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -24,14 +26,6 @@ fn create_shape(sizes: &[usize]) -> NetworkShape {
 
 fn start_load(shape: NetworkShape) -> LoadSimulation {
     let mut simulation = LoadSimulation::start(Config::create_fault_free(0, MEMBER_COUNT), shape);
-    simulation.rate = RATE_PER_MEMBER * MEMBER_COUNT as u64;
-    simulation
-}
-
-fn start_pipelined_load(shape: NetworkShape) -> LoadSimulation {
-    let mut config = Config::create_fault_free(0, MEMBER_COUNT);
-    config.tuning.max_pending_batches = kupari_types::MAX_LOCKED_HEADERS;
-    let mut simulation = LoadSimulation::start(config, shape);
     simulation.rate = RATE_PER_MEMBER * MEMBER_COUNT as u64;
     simulation
 }
@@ -167,16 +161,9 @@ fn measure_worst_payer_ms(mut simulation: LoadSimulation, scenario: Scenario) ->
 }
 
 #[test]
-fn crashed_aggregators_cost_every_pipelining_payer_less_than_a_second() {
-    let simulation = start_pipelined_load(create_shape(&[11, 10, 10]));
-    let p99_ms = measure_worst_payer_ms(simulation, Scenario::Crash);
-    assert!(p99_ms < 1_000, "p99_ms is {p99_ms}");
-}
-
-#[test]
-#[should_panic(expected = "p99_ms is")]
 fn crashed_aggregators_cost_every_payer_less_than_a_second() {
-    let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), Scenario::Crash);
+    let simulation = start_load(create_shape(&[11, 10, 10]));
+    let p99_ms = measure_worst_payer_ms(simulation, Scenario::Crash);
     assert!(p99_ms < 1_000, "p99_ms is {p99_ms}");
 }
 
@@ -216,7 +203,7 @@ fn attacks_that_need_repair_cost_every_payer_less_than_two_seconds() {
 
 #[test]
 fn pipelined_network_does_not_wait_for_certificates_and_an_idle_one_not_for_a_tick() {
-    let mut simulation = start_pipelined_load(create_shape(&[11, 10, 10]));
+    let mut simulation = start_load(create_shape(&[11, 10, 10]));
     simulation.run_for(2_000);
     let loaded = simulation.measure_finality(6_000, |_| true);
     assert!(loaded.p50_ms < 250 && loaded.p99_ms < 400, "{loaded}");

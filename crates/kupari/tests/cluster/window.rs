@@ -15,14 +15,9 @@ const BATCH_COUNT: usize = 2;
 const MAX_POLL_COUNT: usize = 100;
 
 impl Cluster {
-    async fn start_pipelined(replica_count: u8) -> Self {
+    async fn start_four_members(replica_count: u8) -> Self {
         let cluster =
             Self::create(&crate::scenario::create_uniform_options(4, replica_count)).await;
-        for node in cluster.list_nodes() {
-            cluster.edit_config(node, |config| {
-                config.max_pending_batches = std::num::NonZeroUsize::new(16)
-            });
-        }
         cluster.up().await.unwrap();
         cluster
     }
@@ -89,7 +84,7 @@ impl Cluster {
 #[tokio::test]
 async fn window_keeps_its_sequence_numbers_through_a_failover_and_a_restart() {
     for is_restart in [false, true] {
-        let cluster = Cluster::start_pipelined(3).await;
+        let cluster = Cluster::start_four_members(3).await;
         let payments = cluster.open_window().await;
         let nodes = match is_restart {
             true => cluster.list_member_nodes(MEMBER),
@@ -107,7 +102,7 @@ async fn window_keeps_its_sequence_numbers_through_a_failover_and_a_restart() {
 
 #[tokio::test]
 async fn window_is_paid_once_after_the_loss_of_every_disk() {
-    let cluster = Cluster::start_pipelined(1).await;
+    let cluster = Cluster::start_four_members(1).await;
     let payments = cluster.open_window().await;
     let nodes = cluster.list_member_nodes(MEMBER);
     cluster.wipe(&nodes).unwrap();

@@ -62,8 +62,9 @@ fn unproven_objection_reduces_a_bundle_only_once_it_has_blocked_the_quorum_for_a
     aggregator.start_round(&mut step, &pacemaker, Bundle { batches }.into(), None);
     let root = aggregator.rounds[0].root;
     aggregator.handle_deferral(objector, &root, &AccountSet::from_iter([blocking_payer]));
+    let ranking = Ranking::new(&network.membership);
     for member in [own_payer, signer] {
-        aggregator.handle_endorsement(&step, member, &root, 0, Endorsement([0; 48]));
+        aggregator.handle_endorsement(&mut step, &ranking, member, &root, 0, Endorsement([0; 48]));
     }
     for expected_count in [1, 2] {
         aggregator.advance_round(&mut step, &pacemaker, 0);

@@ -1,5 +1,9 @@
 //! When an aggregator sends its next bundle.
 
+use std::collections::BTreeMap;
+
+use kupari_types::AccountId;
+
 use crate::aggregation::ranking::Ranking;
 use crate::chain::pacemaker::ticks::TickReport;
 use crate::chain::pacemaker::{PLAN_LIFETIME_MS, Pacemaker, TICKING_PAYER_COUNT};
@@ -23,6 +27,8 @@ pub(super) struct Ticker {
     /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
     /// cannot keep postponing the bundle.
     wave_deadline_ms: Option<u64>,
+    /// By payer: when it was last told the phase of the current interval.
+    reported_ms: BTreeMap<AccountId, u64>,
 }
 
 impl Ticker {
@@ -89,6 +95,12 @@ impl Ticker {
         match next_ms.filter(|&next_ms| now_ms <= next_ms) {
             Some(next_ms) => next_ms,
             None if is_selected && !pacemaker.is_ticking(now_ms) => now_ms,
+            // Payers keep their phase when the turn changes.
+            None if pacemaker.is_ticking(now_ms)
+                && ranking.is_likely_primary(step, step.member) =>
+            {
+                pacemaker.find_next_tick_ms(now_ms, self.interval_ms)
+            }
             None => now_ms + pacemaker.get_gathering_delay_ms(),
         }
     }
@@ -101,14 +113,25 @@ impl Ticker {
             || is_expired && new_ms.abs_diff(old_ms) > old_ms / 8
         {
             (self.interval_ms, self.interval_changed_ms) = (new_ms, now_ms);
+            self.reported_ms.clear();
         }
     }
 
-    pub fn create_report(&self, now_ms: u64) -> TickReport {
+    /// Returns the answer to a batch of `payer`. While bundles show that the aggregator works, each payer gets
+    /// one per [`PLAN_LIFETIME_MS`], and one if it seems to have missed a tick.
+    pub fn poll_report(&mut self, now_ms: u64, payer: AccountId) -> Option<TickReport> {
         let wait_ms = self.tick_ms.map_or(0, |tick_ms| tick_ms.saturating_sub(now_ms));
+        let is_bundling =
+            self.previous.is_some_and(|(time_ms, _)| now_ms < time_ms + self.interval_ms);
+        let is_informed =
+            self.reported_ms.get(&payer).is_some_and(|&ms| now_ms < ms + PLAN_LIFETIME_MS);
+        if is_bundling && is_informed && wait_ms < self.interval_ms * 2 / 3 {
+            return None;
+        }
+        self.reported_ms.insert(payer, now_ms);
         let [wait_ms, interval_ms] =
             [wait_ms, self.interval_ms].map(|ms| u16::try_from(ms).unwrap_or(u16::MAX));
-        TickReport { received_ms: now_ms as u32, wait_ms, interval_ms }
+        Some(TickReport { received_ms: now_ms as u32, wait_ms, interval_ms })
     }
 
     pub fn poll_tick(&self, step: &mut Step) -> bool {

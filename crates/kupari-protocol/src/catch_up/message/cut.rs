@@ -20,7 +20,7 @@ pub struct CutRequest {
 /// Limits the answer to a [`CutRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CutScope {
-    /// Every missing batch that the receiver still has.
+    /// Every missing batch that the receiver still has, unless they are many per member.
     Full,
     /// For each payer, the missing batches or its head with totals, whichever is smaller.
     Compact,

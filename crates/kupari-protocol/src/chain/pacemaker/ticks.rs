@@ -41,9 +41,10 @@ pub(crate) struct TickTracker {
 }
 
 impl TickTracker {
-    /// Keeps the phase until the new aggregator reports its own.
-    pub fn change_aggregator(&mut self) {
+    /// Keeps the ticks until the new aggregator reports its own. It is `extra_transit_ms` further away than the old one.
+    pub fn change_aggregator(&mut self, extra_transit_ms: i64) {
         self.transit = None;
+        self.phase.iter_mut().for_each(|phase| phase.build_us -= extra_transit_ms * 1_000);
     }
 
     /// Takes the `report` on a batch that was built at `built_ms`.
