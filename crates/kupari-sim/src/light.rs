@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::AggregationMessage;
+use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{
-    AccountStatus, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
+    AccountStatus, LightRecord, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
+    get_min_light_bond,
 };
-use kupari_types::testing::TestNetwork;
-use kupari_types::{AccountId, Batch, Membership};
+use kupari_types::{AccountId, Batch, Digest, Domain, Membership};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -37,22 +38,23 @@ pub(crate) fn create_opening(
     height: u64,
     accounts: impl Iterator<Item = AccountId>,
 ) -> SignedTransaction {
-    let ledger_keys = get_ledger_keys();
-    let network = TestNetwork {
-        membership: membership.clone(),
-        keys: Vec::new(),
-        ledger_keys,
-        has_legacy_headers: false,
+    let create_application = |account: AccountId| {
+        let (node, owner) = (derive_keys("node", account), derive_keys("owner", account));
+        let record = LightRecord {
+            name: format!("firm-{}", account.light_index().expect("is light")),
+            signing_key: node.get_public_key(),
+            owner_key: owner.get_public_key(),
+            deposit_minor: LIGHT_DEPOSIT,
+            bond_minor: get_min_light_bond(membership.config.genesis()),
+        };
+        record.sign(membership, &node, &owner)
     };
-    let applications = accounts.map(|account| network.create_application(account, LIGHT_DEPOSIT));
-    let transaction = Transaction::OpenLightAccounts(applications.collect());
-    SignedTransaction::sign(
-        membership,
-        AccountId::ISSUER,
-        &*network.ledger_keys,
-        height,
-        transaction,
-    )
+    let transaction = Transaction::OpenLightAccounts(accounts.map(create_application).collect());
+    SignedTransaction::sign(membership, AccountId::ISSUER, &*get_ledger_keys(), height, transaction)
+}
+
+fn derive_keys(purpose: &str, account: AccountId) -> SecretKeys {
+    SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &(purpose, account)).0)
 }
 
 impl Simulation {
@@ -118,7 +120,7 @@ impl Simulation {
     pub fn close_light_account(&mut self, account: AccountId) {
         let request =
             OwnerRequest::new(&self.membership, self.ledger.view(), account, OwnerAction::Leave);
-        let signed = request.sign(&self.membership, &TestNetwork::create_light_owner_keys(account));
+        let signed = request.sign(&self.membership, &derive_keys("owner", account));
         self.submit_as_member(account, Transaction::Owner(signed));
     }
 
