@@ -1,8 +1,9 @@
 //! Decides whether all payments of an atomic request can be accepted, before any of them is.
 
+use std::collections::BTreeSet;
 use std::io;
 
-use kupari_types::MAX_BATCH_REMITTANCE_BYTES;
+use kupari_types::{MAX_BATCH_REMITTANCE_BYTES, MAX_BATCH_ROWS};
 
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::find_id_failures;
@@ -48,18 +49,20 @@ pub(super) fn check_group(
     }
     let (mut admission, mut queue_size) =
         (Admission::new(step, committed, actor, payments)?, QueueSize::new(step));
-    let mut remittance_bytes = 0;
+    let (mut remittance_bytes, mut payees) = (0, BTreeSet::new());
     Ok(payments.iter_mut().enumerate().try_for_each(|(index, request)| {
         // The room in the queue depends on whether the payment waits for an approval.
         admission.set_controls(request);
         let create_error = |error| RequestError::AtomicRow(index as u32, error);
         remittance_bytes += request.remittance.count_bytes();
+        payees.insert(request.payee);
         request.validate(&step.membership, step.member).map_err(create_error)?;
         admission.check_limits(step, request).map_err(create_error)?;
         admission.count_payment(request);
         if !is_path_safe(&request.remittance.id) {
             Err(create_error(PaymentError::InvalidId))
         } else if index >= step.tuning.max_batch_payments
+            || payees.len() > MAX_BATCH_ROWS
             || remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
         {
             Err(create_error(PaymentError::GroupTooLarge))

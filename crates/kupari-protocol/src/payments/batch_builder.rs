@@ -12,7 +12,7 @@ use std::sync::Arc;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{
     AccountId, Batch, ChainTip, Header, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES,
-    PaymentList, RemittanceSet,
+    MAX_BATCH_ROWS, PaymentList, RemittanceSet,
 };
 use rand::RngExt;
 
@@ -368,7 +368,14 @@ impl BatchBuilder {
                 || [(queue_index, &**payment)].into_iter().chain(later_rows.iter().copied());
             let row_bytes = iter_rows().map(|(_, row)| row.request.remittance.count_bytes());
             let new_remittance_bytes = remittance_bytes + row_bytes.sum::<usize>();
+            let exceeds_rows = totals.len() + later_rows.len() >= MAX_BATCH_ROWS && {
+                let payees = iter_rows().map(|(_, row)| row.request.payee);
+                let new_payees =
+                    BTreeSet::from_iter(payees.filter(|payee| !totals.contains_key(payee)));
+                totals.len() + new_payees.len() > MAX_BATCH_ROWS
+            };
             if queue_indexes.len() + later_rows.len() >= max_count
+                || exceeds_rows
                 || new_remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
             {
                 examined_count = index;
@@ -566,13 +573,18 @@ fn add_to_totals<'a>(
 /// Returns how many of the queued payments at `queue_indexes` fit the next batch, without splitting a group.
 fn count_next_batch(step: &Step, queue_indexes: &[QueueIndex]) -> usize {
     let (max_count, mut remittance_bytes, mut group_start) = (get_max_payment_count(step), 0, 0);
+    let mut payees = BTreeSet::new();
     for (count, queue_index) in queue_indexes.iter().enumerate() {
         let request = &step.state().outbox().queue()[queue_index].request;
+        payees.insert(request.payee);
         if request.options.get_group().is_none_or(|group| group.index == 0) {
             group_start = count;
         }
         remittance_bytes += request.remittance.count_bytes();
-        if count == max_count || remittance_bytes > MAX_BATCH_REMITTANCE_BYTES {
+        if count == max_count
+            || payees.len() > MAX_BATCH_ROWS
+            || remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
+        {
             return group_start;
         }
     }

@@ -250,3 +250,24 @@ fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
     run_round(&mut builder, &mut step, 0);
     assert_eq!(builder.scan_queue(&step, &[]).0, [1]);
 }
+
+#[test]
+fn batch_has_no_more_payees_than_rows() {
+    let mut builder = BatchBuilder::default();
+    let mut step = Step::from_test_network(&TestNetwork::new(4, 1_000_000));
+    let accepted_at_ms = step.get_timestamp_ms();
+    let create_payment = |index: usize| {
+        let request = PaymentRequest {
+            remittance: Remittance::new(index.to_string(), String::new()),
+            payee: AccountId::from_light_index(index),
+            amount: 1,
+            options: PaymentOptions::default().into(),
+        };
+        Arc::new(AcceptedPayment { request, accepted_at_ms })
+    };
+    step.record(PaymentsRecord::Accept((0..MAX_BATCH_ROWS + 10).map(create_payment).collect()));
+    let queue_indexes = Vec::from_iter(step.state().outbox().queue().keys().copied());
+    assert_eq!(count_next_batch(&step, &queue_indexes), MAX_BATCH_ROWS);
+    assert_eq!(builder.scan_queue(&step, &[]).0, queue_indexes[..MAX_BATCH_ROWS]);
+    assert_eq!(builder.scan_queue(&step, &[]).0, queue_indexes[MAX_BATCH_ROWS..]);
+}
