@@ -1,5 +1,7 @@
 //! One test for each reason to withhold a signature.
 
+mod light;
+
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SealView};
