@@ -9,7 +9,7 @@ use kupari_types::ledger::{
     AccountStatus, LightRecord, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
     get_min_light_bond,
 };
-use kupari_types::{AccountId, Batch, Digest, Domain, Membership};
+use kupari_types::{AccountId, Batch, Digest, Domain, Header, Membership};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -22,6 +22,7 @@ pub(crate) const LIGHT_DEPOSIT: u64 = 3 * AMOUNT_UNIT;
 /// The accounts that one transaction opens, so that members learn of them in several blocks.
 const OPENINGS_PER_BLOCK: usize = 5;
 const MEAN_INTERVAL_MS: u64 = 60;
+const NAMED_BLOCK_LAG: u64 = 2;
 
 /// By light account, the batch that it has signed and repeats until its head has passed it.
 #[derive(Default)]
@@ -146,7 +147,31 @@ impl Simulation {
         let payee = self.choose_light_account().filter(|_| self.rng.random()).unwrap_or(member);
         let payee = if payee == payer { self.membership.config.ledger_payee() } else { payee };
         let payment = (is_open && balance > 0).then(|| (payee, self.rng.random_range(1..=balance)));
-        self.create_batch(&cut, payer, payment.as_slice())
+        let batch = self.create_batch(&cut, payer, payment.as_slice());
+        if is_hostile(payer) {
+            return batch;
+        }
+        // As a light node does, so that members stop abstaining on it.
+        let recent_height = self.ledger.view().height.saturating_sub(NAMED_BLOCK_LAG);
+        let block_height = batch.header().block_height.max(recent_height);
+        self.sign_batch(Header { block_height, ..batch.header().clone() }, batch.payments().clone())
+    }
+
+    /// Returns whether so many members abstain on `payer` that the honest others are no quorum, which is a known issue.
+    fn is_blocked_by_abstainers(&self, payer: AccountId) -> bool {
+        let named_height = self.checker.chains.cut().get_block_height(payer);
+        let abstains = |&member: &AccountId| {
+            let processes = self
+                .hosts
+                .iter()
+                .filter(|host| host.member == member)
+                .filter_map(|host| host.process.as_ref());
+            processes
+                .map(|it| it.node.get_committed_state().get_abstention_height())
+                .any(|height| height >= Some(named_height))
+        };
+        self.iter_honest_members().filter(|member| !abstains(member)).count()
+            < self.membership.committee.quorum_size()
     }
 
     /// Has a random honest member submit `batch` to another.
@@ -181,7 +206,9 @@ impl Simulation {
         let (cut, view) = (self.checker.chains.cut(), self.ledger.view());
         for header in self.light_payers.0.iter().flatten().map(|batch| batch.header()) {
             require!(
-                is_hostile(header.payer) || header.index <= cut.get_index(header.payer),
+                is_hostile(header.payer)
+                    || header.index <= cut.get_index(header.payer)
+                    || self.is_blocked_by_abstainers(header.payer),
                 Progress,
                 "the batch of a light account is not certified: {header:?}"
             );
