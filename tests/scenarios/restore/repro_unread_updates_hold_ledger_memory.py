@@ -42,7 +42,7 @@ def reproduce_bug():
         node.start()
         require_value(wait_until(lambda: proxy.authorization, 30), "the node authenticates")
         node.kill()
-        query = struct.pack("<QQ?QIQ", 0, 0, False, 0, 0, int(time.time() * 1000))
+        query = struct.pack("<QQ?Q?Q", 0, 0, False, 0, False, int(time.time() * 1000))
         request_line, body = (b"GET /v1/view", b"") if IS_CONTROL else (b"POST /v1/updates", query)
         request = (
             request_line
