@@ -57,13 +57,27 @@ impl MessageLimits for ChainMessage {
         let (variable_bytes, work) = match self {
             // One pairing each. Certified bundles that are ahead of the cut are kept up to 8 MiB.
             Self::Certified(_) => (WINDOW_HEADER_BYTES, Verification { base_cost_us: 0 }),
-            // Each replaces the sender's previous one.
-            Self::Announce(_) => (list_bytes, Linear),
+            // Each replaces the sender's previous one. The answer to a certified bundle names all its payers.
+            Self::Announce(_) => (list_bytes + 14 * bundle::MAX_BUNDLE_BATCHES, Linear),
             // The answer has a fixed size, and counts once per sender and query.
             Self::HeightBoundQuery { .. } | Self::HeightBound { .. } => (0, Linear),
             // Any number of them cause one header per block.
             Self::NameBlock { .. } => (0, Linear),
         };
         Bound::new(variable_bytes, work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::encoding::get_encoded_size;
+
+    use super::*;
+
+    #[test]
+    fn announcement_of_a_full_bundle_of_light_accounts_is_within_its_bound() {
+        let payers = (0..bundle::MAX_BUNDLE_BATCHES).map(AccountId::from_light_index);
+        let message = ChainMessage::Announce(payers.map(|payer| (payer, u64::MAX)).collect());
+        assert!(get_encoded_size(&message) <= message.get_bound(4).max_bytes);
     }
 }

@@ -188,12 +188,18 @@ async fn member_that_was_away_catches_up_and_settles_every_firm_alone() {
     forward_batches(&cluster, &links, &chains).await;
     report_phase(&cluster, "every firm has paid", start);
 
-    cluster.restart_and_wait(&survivor).await;
-    let has_caught_up = async || {
-        let state = read_state(&cluster, survivor[0]);
-        firms.iter().all(|&firm| state.cut().get_index(firm) == 2).then_some(())
-    };
-    wait_until("the survivor has every head", has_caught_up).await;
+    cluster.restart(&survivor).await.unwrap();
+    // The timeout applies to each step, because the whole can take minutes.
+    let mut head_count = 0;
+    while head_count < firm_count {
+        let count_more_heads = async || {
+            let state = read_state(&cluster, survivor[0]);
+            let count = firms.iter().filter(|&&firm| state.cut().get_index(firm) == 2).count();
+            (count > head_count).then_some(count)
+        };
+        head_count = wait_until("the survivor has more heads", count_more_heads).await;
+    }
+    cluster.wait_until_ready(&survivor, TIMEOUT).await.unwrap();
     report_phase(&cluster, "the survivor has caught up", start);
     let others = kill_members(&cluster, (1..MEMBER_COUNT).filter(|&member| member != SURVIVOR));
     let (first, last) = (firms[0], firms[firm_count - 1]);
