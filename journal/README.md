@@ -44,6 +44,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Load from several machines, and a directory per host](decisions/load-machines.md)
 - [Long histories](decisions/long-histories.md)
 - [The member as a state machine, and the holes found while designing it](decisions/member-state-machine.md)
+- [Membership changes under load](decisions/membership-under-load.md)
 - [A leader that is resumed from a memory snapshot](decisions/memory-snapshots.md)
 - [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)
 - [Owner keys, and the freeze of a stolen node key](decisions/owner-keys.md)

@@ -107,6 +107,12 @@ async fn replace_alert(
     }
 }
 
+/// Returns the number of accounts whose names this node knows, with the light ones.
+pub(super) fn count_known_accounts(api: &Api) -> usize {
+    let registry = &api.node.membership().registry;
+    registry.account_count() + registry.light().count_records()
+}
+
 /// Returns a retryable error if the member knows more than `account_count` accounts. This node must then
 /// not call a payee unknown, because another one may have accepted the payment.
 pub(super) async fn confirm_account_count(api: &Api, account_count: usize) -> Result<(), ApiError> {

@@ -20,7 +20,7 @@ use kupari_types::{AccountId, Genesis, Membership, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::account::{call_for_acknowledgement, confirm_account_count};
+use super::account::{call_for_acknowledgement, confirm_account_count, count_known_accounts};
 use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
 use super::checks::parse_check_version;
@@ -99,7 +99,7 @@ pub(super) async fn submit_payment(
     let mut payment: NewPayment = parse_object(&body)?;
     authorize_payee(&caller, &payment.payee)?;
     let quoted_key = apply_idempotency_key(&api, &mut payment, &headers).await?;
-    let account_count = api.node.membership().registry.account_count();
+    let account_count = count_known_accounts(&api);
     let payment = convert_request(&api, payment);
     if is_payee_unknown(&payment) {
         confirm_account_count(&api, account_count).await?;
@@ -152,7 +152,7 @@ pub(super) async fn submit_bulk(
     caller.charge_rows(&api, rows.len())?;
     let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES + body.len())?;
     let mut requests = Vec::with_capacity(rows.len());
-    let account_count = api.node.membership().registry.account_count();
+    let account_count = count_known_accounts(&api);
     let parse_row = |row: &serde_json::value::RawValue| {
         let payment: NewPayment = parse_object(row.get().as_bytes())?;
         authorize_payee(&caller, &payment.payee)?;

@@ -89,8 +89,9 @@ impl<'a> Admission<'a> {
     /// repeat a forgotten one, which waits for a confirmation anyway.
     fn check_payee(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
         let (state, payee) = (step.state(), request.payee);
-        let is_closed = step.membership.registry.find_record(payee).is_some()
-            && state.ledger().get_account(payee).status != AccountStatus::Active;
+        let account = state.ledger().find_account(payee);
+        let is_closed = payee != step.membership.config.ledger_payee()
+            && account.is_some_and(|account| account.status != AccountStatus::Active);
         let is_refused = is_closed
             && !request.options.test_controls(|controls| controls.allows_closed_payee)
             && !self.actor.name.is_empty()

@@ -30,7 +30,7 @@ pub struct Balance {
     pub unreported: i128,
     /// The latest ledger block that the member has seen.
     pub ledger_height: u64,
-    /// The number of accounts that the member knows.
+    /// The number of accounts that the member knows, with the light ones.
     pub account_count: u32,
     /// The end of the feed.
     pub cursor: Cursor,

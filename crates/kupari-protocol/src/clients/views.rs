@@ -55,7 +55,7 @@ pub(super) fn get_balance(
             - state.sum_uncovered(Direction::Outgoing)
             + sum_unreported_changes(step, state),
         ledger_height,
-        account_count: state.account_count() as u32,
+        account_count: (state.account_count() + state.ledger().light.count()) as u32,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
         time_ms: step.get_timestamp_ms(),
         alert: state.balance_alert(),
