@@ -21,9 +21,11 @@ In the runs with 40 members on 100 nodes, 35 members paid all 40 at 2,000 paymen
 The target is a worst window of 2 s at 300 members. **These runs miss it**, and say little about a machine that is not overloaded. The last pair shows the cost of a change: the p99 rises for a few seconds, to about three times the control's.
 We suspect that each member [builds its roles again](building-the-handover.md#following-the-committee) for a new account and for a new committee, which drops the submissions in flight and costs every payer a skip. We did not trace that.
 
+The samples of admissions include five with 25 members. Each height was read by polling the ledger.
+
 | From | To | Blocks | Samples |
 |---|---|---|---|
-| The last vote | The new member's nodes are ready to pay | 0 to 5, with a median of 1 | 15 |
+| The last vote | The new member's nodes are ready to pay | 0 to 5, with a median of 2 | 15 |
 | The last vote | It is in the committee | 6 to 10 | 15 |
 | The block that freezes and replaces a key | The restarted nodes are ready to pay | 3 | 2, with 25 members at 1,000 payments per second |
 

@@ -44,6 +44,10 @@ impl Devnet {
 
     /// Stops every process: with SIGTERM, and after 5 s with SIGKILL.
     pub fn down(&self) -> anyhow::Result<()> {
+        // This handle does not know the members that were added after it was opened.
+        if self.read_manifest()?.members.len() > self.member_count() {
+            return self.reopen()?.down();
+        }
         self.update(|_| {
             let processes = self.list_all_processes();
             send_signals(&processes, Signal::TERM)?;
