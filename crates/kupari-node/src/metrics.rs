@@ -7,6 +7,7 @@ use std::time::Duration;
 use kupari_protocol::api::Failure;
 use kupari_protocol::history::{HistoryBody, HistoryEntry};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -21,6 +22,7 @@ const MAX_REPLAYED_FAILURE_AGE_MS: u64 = kupari_types::ledger::DAY_MS;
 pub(crate) struct CoreMetrics {
     sync_duration: Histogram,
     finality: Histogram,
+    stage_durations: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
     refused_payments: Counter,
     expired_payments: Counter,
     pub leader_terms: Counter,
@@ -36,6 +38,9 @@ impl CoreMetrics {
         Self {
             sync_duration: Histogram::new(exponential_buckets(1.0 / 2_048.0, 2.0, 14)),
             finality: Histogram::new(exponential_buckets(1.0 / 64.0, 2.0, 12)),
+            stage_durations: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(1.0 / 512.0, 2.0, 12))
+            }),
             refused_payments: Counter::default(),
             expired_payments: Counter::default(),
             leader_terms: Counter::default(),
@@ -44,6 +49,10 @@ impl CoreMetrics {
             last_leader_term_seconds: Gauge::default(),
             traffic: TrafficMetrics::default(),
         }
+    }
+
+    pub fn record_stage(&self, stage: &'static str, duration: Duration) {
+        self.stage_durations.get_or_create(&[("stage", stage)]).observe(duration.as_secs_f64());
     }
 
     pub fn record_sync(&self, duration: Duration) {
@@ -99,6 +108,11 @@ impl CoreMetrics {
             "disk_sync_duration_seconds",
             "Time to write and sync one commit of the log",
             self.sync_duration.clone(),
+        );
+        registry.register(
+            "stage_duration_seconds",
+            "Time of one stage of a batch or a bundle",
+            self.stage_durations.clone(),
         );
         registry.register(
             "finality_seconds",

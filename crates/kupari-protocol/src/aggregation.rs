@@ -86,6 +86,7 @@ impl Aggregation {
     ) {
         if let Some(endorsed_ms) = self.endorser.find_examination_time_ms(aggregator, &root) {
             self.pacemaker.handle_commit(step.now_ms() - endorsed_ms);
+            step.stage_times.add_time("endorsement", step.now_ms() - endorsed_ms);
         }
         let plan = self.find_plan(step, aggregator).unwrap_or_default();
         let group = plan.find_group(step.member);

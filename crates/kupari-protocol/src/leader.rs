@@ -156,6 +156,10 @@ impl Leader {
         self.step.effects.drain(..)
     }
 
+    pub fn drain_stage_times(&mut self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.step.stage_times.drain_times()
+    }
+
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
         self.step.gate.take_records(index)

@@ -401,6 +401,11 @@ impl<H: HistoryStore> Node<H> {
         self.effects.pop_front()
     }
 
+    /// Returns the stages of payments that have ended since the last call, each with its duration in milliseconds.
+    pub fn drain_stage_times(&mut self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.leader.iter_mut().flat_map(Leader::drain_stage_times)
+    }
+
     /// Returns the monotonic time by which [`advance`](Self::advance) must be called again. It may
     /// be in the past.
     pub fn get_deadline_ms(&self) -> u64 {

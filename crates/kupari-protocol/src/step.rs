@@ -7,5 +7,6 @@ pub(crate) mod invalid;
 pub(crate) mod ledger_clock;
 pub(crate) mod message;
 pub(crate) mod peers;
+mod stage_times;
 
 pub(crate) use context::{Step, StepOptions};

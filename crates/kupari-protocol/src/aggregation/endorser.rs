@@ -294,6 +294,9 @@ impl Endorser {
             return;
         }
         step.wake_at(0);
+        if is_expected && held.examined_ms.is_none() {
+            step.stage_times.add_time("reception", now_ms - held.received_ms);
+        }
         if let Err(InvalidData(reason)) = held.examine(step, chain, is_expected) {
             step.ban(held.aggregator, reason);
         }

@@ -242,6 +242,7 @@ impl Aggregation {
         let is_selected = aggregator == self.ranking.select_aggregator(step);
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
+            step.stage_times.add_time("round", round_ms);
             self.pacemaker.handle_round(aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));

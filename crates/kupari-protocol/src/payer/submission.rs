@@ -156,6 +156,9 @@ impl Submitter {
             self.waiting_since_ms = step.now_ms();
         }
         let due_ms = self.due_ms.take();
+        if let Some(due_ms) = due_ms {
+            step.stage_times.add_time("signing", step.now_ms() - due_ms);
+        }
         self.built_ms = due_ms.unwrap_or(step.now_ms());
         if let Some(primary) = &mut self.primary {
             let first_index = self.batches.first().unwrap_or(&batch).header().index;
@@ -253,7 +256,7 @@ impl Submitter {
         if is_due { self.batches.clone() } else { Vec::new() }
     }
 
-    fn drop_decided_batches(&mut self, step: &Step) {
+    fn drop_decided_batches(&mut self, step: &mut Step) {
         if !self.batches.first().is_some_and(|batch| step.is_applied(batch)) {
             return;
         }
@@ -262,11 +265,13 @@ impl Submitter {
         let child = self.batches.iter().position(|batch| batch.header().previous == *head_digest);
         let decided_count = child.unwrap_or(self.batches.len());
         self.batches.drain(..decided_count);
-        self.submitted_times_ms.drain(..decided_count);
         self.is_wave_start |= self.batches.is_empty();
         self.backup
             .take_if(|backup| child.is_none() || backup.last_index <= cut.get_index(step.member));
         self.waiting_since_ms = step.now_ms();
+        for submitted_ms in self.submitted_times_ms.drain(..decided_count) {
+            step.stage_times.add_time("certification", step.now_ms() - submitted_ms);
+        }
     }
 
     /// Returns until when the primary counts as slow instead of faulty: longer after the latest large certificate

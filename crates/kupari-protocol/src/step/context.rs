@@ -18,6 +18,7 @@ use crate::message::PeerMessage;
 use crate::node_io::Origin;
 use crate::safety::AncestorPermit;
 use crate::state::{MemberState, Record, WorkingState};
+use crate::step::stage_times::StageTimes;
 use crate::{Effect, Tuning};
 
 /// The number of uncommitted log entries at which the leader takes no new work.
@@ -58,6 +59,7 @@ pub(crate) struct Step {
     pub loopback: VecDeque<PeerMessage>,
 
     pub deadline_ms: u64,
+    pub stage_times: StageTimes,
 }
 
 impl Step {
@@ -74,6 +76,7 @@ impl Step {
             loopback: VecDeque::new(),
 
             deadline_ms: 0,
+            stage_times: StageTimes::default(),
             membership,
             member,
             tuning,
