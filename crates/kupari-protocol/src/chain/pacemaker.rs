@@ -297,7 +297,10 @@ impl Pacemaker {
         if payer_count >= BUSY_PAYER_COUNT {
             self.busy_until_ms = now_ms + self.get_timeout_ms();
             self.busy_payer_count = payer_count.max(self.busy_payer_count * 15 / 16);
-            self.serving_until_ms = now_ms + self.get_silence_timeout_ms();
+            self.serving_until_ms = match self.get_wave(now_ms) {
+                Some(_) => self.busy_until_ms,
+                None => now_ms + self.get_silence_timeout_ms(),
+            };
         }
         if is_primary {
             self.wave.start_next(now_ms, payer_count, self.get_round_ms());

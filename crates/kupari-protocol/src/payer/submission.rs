@@ -115,8 +115,8 @@ impl Submitter {
             // A batch that is built between certificates costs a sync of its own, and misses the next bundle.
             let is_overdue = self.batches.is_empty()
                 && step.poll_deadline(wave.started_ms + pacemaker.get_timeout_ms() / 3);
-            let is_wave_start =
-                self.is_wave_start && (self.batches.is_empty() || self.built_ms < wave.started_ms);
+            // A second batch in flight would only add to the work.
+            let is_wave_start = self.is_wave_start && self.batches.is_empty();
             self.build_ms = None;
             step.wake_at(pacemaker.get_busy_until_ms());
             return is_wave_start || is_overdue;
@@ -294,7 +294,10 @@ impl Submitter {
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
         let is_busy = !step.poll_deadline(self.get_serving_until_ms(pacemaker));
         let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
-        let silence_ms = sent_ms.max(primary.heard_ms) + pacemaker.get_silence_timeout_ms();
+        // An aggregator on a timer bundles at every tick, but one that runs in waves is silent between them.
+        let silence_factor = if pacemaker.get_wave(step.now_ms()).is_some() { factor } else { 1 };
+        let silence_ms =
+            sent_ms.max(primary.heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
