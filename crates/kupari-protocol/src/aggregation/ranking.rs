@@ -181,8 +181,9 @@ impl Ranking {
         if penalty.turn == turn {
             return penalty;
         }
-        // A clock that was set back must not lengthen the penalty.
-        let kept = if penalty.turn < turn { penalty } else { Penalty::default() };
+        // A clock that was set back must not lengthen the penalty. But certificates overtake each other, so the turn
+        // can go back by one, and payers that forgot a penalty then would stay split from the others.
+        let kept = if penalty.turn <= turn + 1 { penalty } else { Penalty::default() };
         Penalty { turn, return_count: 0, ..kept }
     }
 
@@ -214,5 +215,27 @@ impl Ranking {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn resignation_survives_a_turn_that_goes_back_by_one() {
+        let network = TestNetwork::new(7, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        network.membership.registry.accounts().for_each(|it| step.peers.set_connected(it, true));
+        step.now.unix_ms = 100 * step.tuning.rotation_ms;
+        let resigned = ranking.select_aggregator(&step);
+        ranking.mark_resigned(&step, resigned);
+        step.now.unix_ms -= 1;
+        ranking.handle_certificate(&step, resigned);
+        step.now.unix_ms += 1;
+        assert_ne!(ranking.select_aggregator(&step), resigned);
     }
 }
