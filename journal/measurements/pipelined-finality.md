@@ -8,7 +8,7 @@ machines? And what does the worst 10-second window cost when three machines vani
 
 ## The answer
 
-**The gain does not hold on these machines, and pipelining as first built doubled the p99.** It is now off by default, and the default build is about as fast as 70bcbd7.
+**The gain does not hold on these machines, and pipelining as first built doubled the p99.** [A later trace](payment-trace.md) found why. It was then off by default, and the default build is about as fast as 70bcbd7.
 The diagnosis took the time of the other three questions, which remain unmeasured.
 
 300 members ran as 750 nodes on 100 two-core machines, in three sites with 80 ms round trips and an MTU of 1,500. Blocks took 30 s. Three four-core load machines
