@@ -14,6 +14,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Building the handover](decisions/building-the-handover.md)
 - [Checkpoints that span several blocks](decisions/checkpoint-uploads.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
+- [Collector groups, handovers and retries of a pipelined network](decisions/collector-groups.md)
 - [Column profiles](decisions/column-profiles.md)
 - [Changing the committee](decisions/committee-handover.md)
 - [The issuer signs the genesis, which sets a minimum bond and forbids the old header formats](decisions/confirmed-genesis.md)
