@@ -17,12 +17,14 @@ pub(crate) use self::traffic::TrafficMetrics;
 /// A replayed failure up to this age still sets its gauge, because no scrape may have seen it.
 const MAX_REPLAYED_FAILURE_AGE_MS: u64 = kupari_types::ledger::DAY_MS;
 
+type StageLabels = [(&'static str, &'static str); 1];
+
 /// Clones share their values.
 #[derive(Clone)]
 pub(crate) struct CoreMetrics {
     sync_duration: Histogram,
     finality: Histogram,
-    stage_durations: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
+    stage_durations: Family<StageLabels, Histogram, fn() -> Histogram>,
     refused_payments: Counter,
     expired_payments: Counter,
     pub leader_terms: Counter,
