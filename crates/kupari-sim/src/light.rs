@@ -9,7 +9,7 @@ use kupari_types::ledger::{
     AccountStatus, LightRecord, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
     get_min_light_bond,
 };
-use kupari_types::{AccountId, Batch, Digest, Domain, Header, Membership};
+use kupari_types::{AccountId, Batch, Cut, Digest, Domain, Header, Membership};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -87,13 +87,18 @@ impl Simulation {
             return;
         };
         self.light_payers.0.resize(self.ledger.view().light.count(), None);
-        let (cut, account) = (self.checker.chains.cut(), self.ledger.view().get_account(payer));
+        let account = self.ledger.view().get_account(payer);
         if account.status != AccountStatus::Active || account.seal.is_some() {
             return;
         }
         let (index, generation) = (payer.light_index().expect("is light"), account.generation);
+        // A quorum of shares is no certificate until an aggregator has them, so an honest account repeats its batch.
+        let certified_index = match is_hostile(payer) {
+            true => self.checker.chains.cut().get_index(payer),
+            false => self.iter_intact_cuts().map(|cut| cut.get_index(payer)).max().unwrap_or(0),
+        };
         let pending =
-            self.light_payers.0[index].take().filter(|it| it.header().index > cut.get_index(payer));
+            self.light_payers.0[index].take().filter(|it| it.header().index > certified_index);
         let Some(batch) =
             pending.or_else(|| (!self.is_healed).then(|| self.create_light_batch(payer)))
         else {
@@ -125,12 +130,10 @@ impl Simulation {
         self.submit_as_member(account, Transaction::Owner(signed));
     }
 
-    /// Returns the largest inflow of `payee` that a running honest node has applied.
-    fn get_applied_inflow(&self, payee: AccountId) -> u128 {
+    /// Iterates over the cuts of the running nodes of honest members without a rollback.
+    fn iter_intact_cuts(&self) -> impl Iterator<Item = &Cut> {
         let hosts = self.hosts.iter().filter(|host| self.checker.is_intact(host.member));
-        let states =
-            hosts.filter_map(|host| Some(host.process.as_ref()?.node.get_committed_state()));
-        states.map(|state| state.cut().get_inflow(payee)).max().unwrap_or(0)
+        hosts.filter_map(|host| Some(host.process.as_ref()?.node.get_committed_state().cut()))
     }
 
     /// A hostile account also spends inflow whose certificate is hidden, or was never formed.
@@ -138,7 +141,7 @@ impl Simulation {
         let cut = self.checker.chains.cut().clone();
         let inflow = match is_hostile(payer) {
             true => cut.get_inflow(payer),
-            false => self.get_applied_inflow(payer),
+            false => self.iter_intact_cuts().map(|cut| cut.get_inflow(payer)).max().unwrap_or(0),
         };
         let limit = self.ledger.view().get_account(payer).compute_outflow_limit(inflow);
         let balance = limit.saturating_sub(cut.get_outflow(payer)) as u64;
@@ -158,8 +161,8 @@ impl Simulation {
     }
 
     /// Returns whether so many members abstain on `payer` that the honest others are no quorum, which is a known issue.
-    fn is_blocked_by_abstainers(&self, payer: AccountId) -> bool {
-        let named_height = self.checker.chains.cut().get_block_height(payer);
+    pub fn is_blocked_by_abstainers(&self, cut: &Cut, payer: AccountId) -> bool {
+        let named_height = cut.get_block_height(payer);
         let abstains = |&member: &AccountId| {
             let processes = self
                 .hosts
@@ -208,7 +211,7 @@ impl Simulation {
             require!(
                 is_hostile(header.payer)
                     || header.index <= cut.get_index(header.payer)
-                    || self.is_blocked_by_abstainers(header.payer),
+                    || self.is_blocked_by_abstainers(cut, header.payer),
                 Progress,
                 "the batch of a light account is not certified: {header:?}"
             );
