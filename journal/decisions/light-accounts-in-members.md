@@ -26,13 +26,27 @@ Its budget is shared among the members that forward batches, because an aggregat
 
 **Closing and slashing share the queue of seals.** A seal costs every member a report. Without one queue, 50,000 accounts could start theirs in one block by closing or by convicting themselves.
 
+## Measurements
+
+`member_that_was_away_catches_up_and_settles_every_firm_alone` ran once per row, in a debug build on a heavily loaded 32-core machine. Six members have one node each.
+One pays every firm, and each firm pays a member and other firms. The test signs and forwards the firms' batches. Then a member that was down catches up, the others are killed, and it settles alone.
+
+| Accounts | Firms that each pays | Block interval | Catching up | Blocks until the ledger accepts | That member's peak memory | The ledger's |
+|---|---|---|---|---|---|---|
+| 20,000 | 20 | 2 s | 4.9 s | 3 | 170 MB | 300 MB |
+| 50,000 | 20 | 5 s | 19 s | 4 | 352 MB | 615 MB |
+| 50,000 | 200 | 5 s | 64 s | 8 | 499 MB | 1,009 MB |
+
 ## What went wrong
 
+- Two limits relied on there being at most 1,024 accounts, and only runs with 50,000 showed them. A member's batch builder never counted payees, so it signed a header with more than 4,096 rows, which nobody endorses.
+  And the announcement that answers a certified bundle exceeded its size bound, so the aggregator banned honest members.
 - Encoding members' head indexes as varints saved a few bytes, and changed the timing of the thin-link simulation enough to fail it. Messages about members now have exactly their old bytes.
 - The simulator's honest light payers first spent inflow that was certified but that no intact member had applied. That is the loss that a seal may cause, and it made honest payers insolvent. A light node must spend only what a member has applied.
+- They also named no block, so that two restored members blocked them for ever, and took a quorum of shares for a certificate. An idle account still prolongs an [abstention](../../docs/known-issues.md).
 
 ## What still grows with all accounts
 
-- The ledger writes its whole state with each block.
+- The ledger writes and mirrors its whole state with each block: 25 MB for 50,000 accounts before any has an accepted head.
 - A member's snapshot holds every head, and a restarted member verifies the whole view once.
 - While heads are unsettled, the watcher visits each unsettled one per view.
