@@ -2,6 +2,7 @@
 
 pub(crate) mod aggregator;
 pub(crate) mod collector;
+mod congestion;
 pub(crate) mod endorser;
 pub(crate) mod handler;
 pub(crate) mod lock_completer;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, Digest, Epoch};
 
+use self::congestion::Congestion;
 use self::message::AggregationMessage;
 use crate::aggregation::aggregator::Aggregator;
 use crate::aggregation::collector::Collector;
@@ -48,6 +50,7 @@ pub(crate) struct Aggregation {
     pub link_reporter: LinkReporter,
     pub aggregator: Aggregator,
     pub relay: Relay,
+    congestion: Congestion,
     pub endorser: Endorser,
     collector: Collector,
     delegated_shares: Vec<DelegatedShares>,
@@ -67,6 +70,7 @@ impl Aggregation {
             link_reporter: LinkReporter::new(step.member),
             aggregator: Aggregator::new(step),
             relay: Relay::default(),
+            congestion: Congestion::new(step),
             endorser: Endorser::new(member_count),
             collector: Collector::default(),
             delegated_shares: Vec::new(),
@@ -141,6 +145,10 @@ impl Aggregation {
 
     /// Starts and sends the member's own bundles, and examines one of another aggregator.
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
+        let are_shards_late = self.relay.are_shards_late(step.now_ms());
+        let congested = self.congestion.advance(step, are_shards_late);
+        self.pacemaker.set_congested(!congested.is_empty());
+        self.ranking.topology.congested = congested;
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);

@@ -358,6 +358,7 @@ impl LoadSimulation {
         message: &PeerMessage,
     ) {
         self.observe_message(from, message);
+        self.traffic.note_message(from, message);
         let original_bytes = get_encoded_size(message);
         for to in recipients {
             if self.rewriter.is_none() && self.adversary.is_none() {

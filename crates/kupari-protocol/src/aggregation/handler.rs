@@ -86,6 +86,7 @@ impl Aggregation {
                 let is_new = relay.handle_relayed_notice(step, pacemaker, ranking, from, &signed);
                 return Ok(is_new.then_some(AggregationEvent::Announced(signed.aggregator)));
             }
+            AggregationMessage::Congested => self.congestion.handle_signal(step.now_ms(), from),
             AggregationMessage::Echo(nonce) => {
                 step.send(from, AggregationMessage::EchoReply(nonce))
             }

@@ -106,6 +106,8 @@ define_tagged_enum! {
         } = 84,
         /// Asks an aggregator for the `BundleNotice` with this root, and for its next ones.
         FetchNotice(Digest) = 85,
+        /// Says that shards reach the sender late.
+        Congested = 86,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
             /// The root of the bundle.
@@ -170,6 +172,7 @@ impl MessageLimits for AggregationMessage {
             Self::Defer { .. } => ("defer", Control, ROUND_LIFETIME_MS),
             Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),
             Self::FetchShards { .. } => ("fetch_shards", Control, ROUND_LIFETIME_MS),
+            Self::Congested => ("congested", Control, ROUND_LIFETIME_MS),
             Self::FetchNotice(_) => ("fetch_notice", Control, ROUND_LIFETIME_MS),
             Self::RepairShards { .. } => ("repair_shards", Repair, COPY_LIFETIME_MS),
             Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
@@ -216,7 +219,7 @@ impl MessageLimits for AggregationMessage {
             Self::LinkReport { .. } | Self::Collectors(_) => (list_bytes, Linear),
             // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
             Self::PartialSum(_) => (0, Paced),
-            Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
+            Self::Congested | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
             // Affects only what the sender gets.
             Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign => (0, Linear),
         };

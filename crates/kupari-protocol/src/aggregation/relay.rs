@@ -121,6 +121,10 @@ impl Relay {
         self.served.find(digest).map(|served| &served.bundle)
     }
 
+    pub fn are_shards_late(&self, now_ms: u64) -> bool {
+        self.loss_meter.are_shards_late(now_ms)
+    }
+
     pub fn note_signers(&mut self, signers: &MemberSet) {
         self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
         self.recent_signers.push_front(signers.clone());
@@ -147,7 +151,7 @@ impl Relay {
         }
         self.send_reminders(step);
         self.loss_meter.advance(step.now_ms());
-        let is_lossy = self.loss_meter.is_lossy;
+        let is_lossy = self.loss_meter.is_lossy && !pacemaker.is_congested();
         self.reserves.retain_mut(|reserve| reserve.advance(step, is_lossy));
         self.early_certificates.advance(step, fetch_queue, is_lossy);
         self.useful_source.take_if(|&mut (_, until_ms)| until_ms <= step.now_ms());
@@ -317,8 +321,15 @@ impl Relay {
                 u64::from(payload_bytes) * u64::from(plan.eager_count) / u64::from(plan.data_count);
             self.shard_rate.add_bytes(now_ms, byte_count);
             self.announced_until_ms = now_ms + LATE_SHARD_TIMEOUT_MS;
-            self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout);
-            self.early_shards.iter_current(now_ms).for_each(|it| self.loss_meter.note_shard(it));
+            self.loss_meter.add_bundle(
+                now_ms,
+                &plan,
+                &announced.notice.layout,
+                announced.forwarding_ms,
+            );
+            self.early_shards
+                .iter_current(now_ms)
+                .for_each(|it| self.loss_meter.note_shard(now_ms, it));
             if is_decoded {
                 self.decoded_ms = now_ms;
             }
@@ -395,7 +406,7 @@ impl Relay {
     }
 
     fn add_shard(&mut self, step: &mut Step, shard: &ReceivedShard) {
-        self.loss_meter.note_shard(shard);
+        self.loss_meter.note_shard(step.now_ms(), shard);
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
             if announced.add_shard(shard) && announced.is_expected {

@@ -45,6 +45,8 @@ pub(crate) struct Topology {
     reports: Vec<Option<StoredReport>>,
     /// The number of members whose quality is [`LinkQuality::Good`].
     good_count: usize,
+    /// The members that have signalled congestion, while the network is congested.
+    pub congested: MemberSet,
 }
 
 /// The reachable peers, as sources of repair.
@@ -88,6 +90,7 @@ impl Topology {
             period_end_ms: 0,
             reports: vec![None; member_count],
             good_count: member_count,
+            congested: MemberSet::default(),
         }
     }
 
@@ -146,9 +149,13 @@ impl Topology {
     }
 
     /// Returns whether `member` takes its turns as aggregator. All do if the members with good links
-    /// are so few that none of them need be honest.
+    /// are so few that none of them need be honest. A congested one does only if most are congested.
     pub fn takes_turns(&self, member: AccountId) -> bool {
-        self.get_quality(member) == LinkQuality::Good || 3 * self.good_count < self.reports.len()
+        let is_avoided =
+            self.congested.contains(member) && 2 * self.congested.len() <= self.reports.len();
+        !is_avoided
+            && (self.get_quality(member) == LinkQuality::Good
+                || 3 * self.good_count < self.reports.len())
     }
 
     /// Returns whether `member` reports bandwidth to spare for others.

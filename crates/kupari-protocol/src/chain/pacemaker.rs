@@ -32,6 +32,10 @@ const BUSY_PAYER_COUNT: usize = 16;
 const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
 const DISTANT_INTERVAL_MS: u64 = 100;
+/// The least interval and timeout while many members' links are congested. A round then often waits for a
+/// retransmission, and retries would add to the load.
+const CONGESTED_INTERVAL_MS: u64 = 400;
+const CONGESTED_TIMEOUT_MS: u64 = 1_600;
 const MAX_INTERVAL_MS: u64 = 1_000;
 /// How long an aggregator keeps its interval and its collectors, because payers and endorsers rely on them.
 pub(crate) const PLAN_LIFETIME_MS: u64 = 1_000;
@@ -108,6 +112,8 @@ pub(crate) struct Pacemaker {
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
+    /// Whether the links of many members are congested.
+    is_congested: bool,
     /// The time that the latest cut took to arrive.
     update_ms: u64,
 }
@@ -130,6 +136,7 @@ impl Pacemaker {
             serving_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
+            is_congested: false,
             update_ms: 0,
         }
     }
@@ -208,7 +215,8 @@ impl Pacemaker {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
         let base_ms = self.min_interval_ms.max(distant_ms);
-        overload_ms.min(MAX_INTERVAL_MS).max(base_ms)
+        let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { 0 };
+        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(base_ms)
     }
 
     /// Returns the least time between bundles, which applies if the previous one is small and certified.
@@ -240,7 +248,13 @@ impl Pacemaker {
         // A certificate can miss one update, and the batch waits behind another on the same link.
         let overloaded_ms =
             (3 * self.update_ms).clamp(OVERLOADED_TIMEOUT_MS, MAX_OVERLOADED_TIMEOUT_MS);
-        if self.is_overloaded { overloaded_ms } else { self.min_timeout_ms }
+        if self.is_overloaded {
+            overloaded_ms
+        } else if self.is_congested {
+            CONGESTED_TIMEOUT_MS.max(self.min_timeout_ms)
+        } else {
+            self.min_timeout_ms
+        }
     }
 
     /// Returns the length of a backup slot for a batch that has been late for `late_ms`. It doubles with
@@ -279,6 +293,14 @@ impl Pacemaker {
     /// Returns how long a bundle may be ahead of the cut before its aggregator is told which batches are.
     pub fn get_deferral_delay_ms(&self) -> u64 {
         self.get_timeout_ms() / 2
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
     }
 
     pub fn is_overloaded(&self) -> bool {

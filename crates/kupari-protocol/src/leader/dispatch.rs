@@ -36,8 +36,11 @@ fn is_vote(message: &PeerMessage) -> bool {
     use PeerMessage::{Aggregation, CatchUp, Chain, Clock, Payments};
     matches!(
         message,
-        Aggregation(AggregationMessage::Refuse { .. } | AggregationMessage::Defer { .. })
-            | CatchUp(CatchUpMessage::LockReport(_))
+        Aggregation(
+            AggregationMessage::Refuse { .. }
+                | AggregationMessage::Defer { .. }
+                | AggregationMessage::Congested
+        ) | CatchUp(CatchUpMessage::LockReport(_))
             | Chain(ChainMessage::HeightBound { .. })
             | Clock(ClockMessage::TimeAnswer { .. })
             | Payments(PaymentsMessage::FailedIdsAck { .. } | PaymentsMessage::FundsReport { .. })

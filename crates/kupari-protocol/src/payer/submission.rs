@@ -85,10 +85,12 @@ impl Submitter {
     }
 
     /// Returns whether no outstanding batch is older than a working aggregator explains. Further ones would only
-    /// multiply what a retry sends.
+    /// multiply what a retry sends. In a congested network, none may be outstanding.
     pub fn is_on_time(&self, now_ms: u64, pacemaker: &Pacemaker) -> bool {
         let first_ms = self.submitted_times_ms.first();
-        first_ms.is_none_or(|first_ms| now_ms < first_ms + pacemaker.get_silence_timeout_ms())
+        first_ms.is_none_or(|first_ms| {
+            !pacemaker.is_congested() && now_ms < first_ms + pacemaker.get_silence_timeout_ms()
+        })
     }
 
     /// Returns whether the first outstanding batch has outlasted several aggregators.

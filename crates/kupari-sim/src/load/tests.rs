@@ -148,6 +148,20 @@ fn member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers() {
     assert!(recovered.max_ms < 700, "{recovered}");
 }
 
+#[test]
+fn false_signals_of_congestion_slow_payments_by_a_bounded_time_and_expire() {
+    let mut simulation = start_load(create_shape(&[11, 10, 10]));
+    simulation.run_for(2_000);
+    for from in 1..=10 {
+        simulation.send_message(from, 0..MEMBER_COUNT, &AggregationMessage::Congested.into());
+    }
+    let slowed = simulation.measure_finality(10_000, |_| true);
+    assert!(slowed.p50_ms > 300 && slowed.p99_ms < 1_200, "{slowed}");
+    simulation.run_for(12_000);
+    let recovered = simulation.measure_finality(3_000, |_| true);
+    assert!(recovered.p50_ms < 300, "{recovered}");
+}
+
 /// Returns the highest p99 of any payer during 8 s of `scenario`.
 fn measure_worst_payer_ms(mut simulation: LoadSimulation, scenario: Scenario) -> u64 {
     let (start_ms, duration_ms) = (simulation.now_ms, 8_000);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{AggregationMessage, LinkQuality};
+use kupari_types::Digest;
 
 use super::LoadSimulation;
 
@@ -14,8 +15,9 @@ const MIN_REPORTED_BYTES: u64 = 100_000;
 #[derive(Default)]
 pub(super) struct TrafficSample {
     start_ms: u64,
-    certificate_count: u64,
-    aggregators: BTreeSet<usize>,
+    signal_count: u64,
+    /// Each with its aggregator, and a digest that identifies it.
+    bundles: BTreeSet<(usize, Digest)>,
     /// The latest published quality, by member.
     qualities: BTreeMap<usize, LinkQuality>,
     message_count: u64,
@@ -27,15 +29,26 @@ pub(super) struct TrafficSample {
 impl TrafficSample {
     pub fn note_broadcast(&mut self, from: usize, message: &PeerMessage) {
         match message {
-            PeerMessage::Aggregation(AggregationMessage::Certificate { .. }) => {
-                self.certificate_count += 1;
-                self.aggregators.insert(from);
-            }
+            PeerMessage::Aggregation(AggregationMessage::Congested) => self.signal_count += 1,
             PeerMessage::Aggregation(AggregationMessage::LinkReport { report, .. }) => {
                 self.qualities.insert(from, report.quality);
             }
             _ => {}
         }
+    }
+
+    /// Takes a message to any number of recipients.
+    pub fn note_message(&mut self, from: usize, message: &PeerMessage) {
+        let root = match message {
+            PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, Some(_))) => {
+                notice.root
+            }
+            PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) => {
+                *bundle.batches[0].digest()
+            }
+            _ => return,
+        };
+        self.bundles.insert((from, root));
     }
 
     pub fn note_log_entry(&mut self, byte_count: usize) {
@@ -66,18 +79,19 @@ impl LoadSimulation {
     pub(super) fn describe_second(&self, sample: &TrafficSample) -> String {
         let second_ms = sample.start_ms..sample.start_ms + 1_000;
         let finality = self.compute_finality(|payment| second_ms.contains(&payment.scheduled_ms));
-        let get_site = |&member: &usize| self.links.shape.get_site(member) + 1;
+        let get_site = |&(member, _): &(usize, Digest)| self.links.shape.get_site(member) + 1;
         let [slow_count, overloaded_count] = [LinkQuality::LowBandwidth, LinkQuality::Overloaded]
             .map(|quality| sample.qualities.values().filter(|&&it| it == quality).count());
         let sizes =
             sample.iter_reported().map(|(name, megabytes)| format!("{name} {megabytes:.1}"));
         format!(
-            "{} s: {} / {} ms; {} bundles from sites {:?}; {slow_count} slow, {overloaded_count} overloaded; MB: {}",
+            "{} s: {} / {} ms; {} bundles from sites {:?}; {slow_count} slow, {overloaded_count} overloaded, {} signals; MB: {}",
             sample.start_ms / 1_000,
             finality.p50_ms,
             finality.p99_ms,
-            sample.certificate_count,
-            Vec::from_iter(sample.aggregators.iter().map(get_site)),
+            sample.bundles.len(),
+            BTreeSet::from_iter(sample.bundles.iter().map(get_site)),
+            sample.signal_count,
             Vec::from_iter(sizes).join(", "),
         )
     }
@@ -86,7 +100,7 @@ impl LoadSimulation {
 /// Returns the means of `samples` per bundle and member, and the mean and peak rate of each type.
 pub(super) fn summarize_traffic(samples: &[TrafficSample], member_count: usize) -> Vec<String> {
     let sum = |get_value: fn(&TrafficSample) -> u64| samples.iter().map(get_value).sum::<u64>();
-    let bundle_count = sum(|sample| sample.certificate_count).max(1);
+    let bundle_count = sum(|sample| sample.bundles.len() as u64).max(1);
     let share = |total: u64| total as f64 / (bundle_count * member_count as u64) as f64;
     let mut lines = vec![format!(
         "{bundle_count} bundles, each with {:.1} messages and {:.1} TCP segments per member",

@@ -87,7 +87,7 @@ pub(crate) struct Announced {
     /// What the attempts have been charged.
     pub(super) fetched_per_mille: u64,
     next_fetch_ms: u64,
-    forwarding_ms: u64,
+    pub(super) forwarding_ms: u64,
     /// When the bundle next asks for a later cut, and when it stops.
     claim_times_ms: Option<Range<u64>>,
     /// When the aggregator is told which shards are missing. `None` afterwards.
