@@ -63,6 +63,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)
 - [The send scheduler, pings and forwarding](decisions/send-scheduler.md)
+- [The bytes and packets of a bundle](decisions/shard-bytes.md)
 - [A machine that fails without closing its connections](decisions/silent-failures.md)
 - [The simulator, and what it found](decisions/simulator.md)
 - [Statements in the member's history](decisions/statements-in-the-history.md)
@@ -82,6 +83,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The baseline](measurements/baseline.md)
 - [The speed of a catch-up](measurements/catch-up.md)
 - [Figures of single components, from releases before version 8](measurements/component-figures.md)
+- [Congestion and failover on five unequal sites](measurements/congestion-and-failover.md)
 - [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
 - [What the new fault handling costs](measurements/cost-of-fault-handling.md)
 - [What a bundle costs a node](measurements/cost-per-bundle.md)

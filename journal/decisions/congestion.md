@@ -3,7 +3,7 @@
 ## The problem
 
 Five sites have 120, 60, 60, 30 and 30 members, 20 to 250 ms apart, on 100 two-core machines. One site's machines are capped at 25 Mbit/s, and the cap moves
-every 15 s. The worst 10 s window had a p99 of 10.5 s at 6,000 payments/s. **The cause is found, but the collapse is not fixed.**
+every 15 s. The worst 10 s window had a p99 of 10.5 s at 6,000 payments/s. [The signal](#the-signal) ends the collapse. The sections before it record the first attempt.
 
 ## The question for many machines
 
@@ -58,3 +58,31 @@ The first two windows have the aggregator in the capped site. In the last row, m
 - Pacing a relay's burst at the uplink's measured rate. A fixed rate would delay every healthy link.
 - Sending 12 of the 16 shards unless members complain. In the simulator, before pipelining, the worst window fell from 6.2 to 3.5 s.
 - Smaller headers, and a longer interval while a site is congested. Both lower the mean load, which the third cause needs.
+
+## The signal
+
+[Less parity and repair by shards](shard-bytes.md) were enough in the simulator without pipelining: the first two windows fell from 2.9 and 2.1 s to 1.6 and 1.8 s. With pipelining, both the simulator and real machines still collapsed. Timelines showed the loop:
+
+1. Nothing slows the payers. They build a batch per tick whatever a round takes, and a quorum need not wait for a small site. A capped machine then needs about two thirds of its link, half of that for its followers' logs.
+2. Bursts lose packets, and payers time out. Several aggregators then bundle the same windows.
+3. A bundle that is partly applied, or a cut, is logged with a head for each batch, at about five times the size. The logs grew from 73 to over 200 MB/s, and they cross the same links to the followers.
+
+So the load has to fall at its source, and for all payers. A member whose shards keep arriving late broadcasts that. While more than a twentieth have done so within 20 s, all members use a longer interval
+and timeouts of 1.6 s, payers keep fewer batches in flight, and those members skip their turns unless they are the majority.
+
+| p99 by window in ms, one run each | Simulator, 20 s | 100 machines, 50 s |
+|---|---|---|
+| No signal | 13,649; 9,146 | 14,065; 8,489; 3,831; 14,302; 11,535 |
+| No signal, but a late payer keeps two batches in flight, and slow rounds lengthen the interval to 300 ms | 8,492; 6,574 | |
+| Signal; 300 ms and two batches | 4,946; 3,346 | 6,429; 6,188; 1,608; 2,176; 1,989 |
+| The same without skipped turns | 4,712; 5,778 | |
+| Signal; 400 ms and one batch (chosen) | 2,274; 1,427 | 1,740; 1,774; 1,382; 1,374; 1,426 |
+
+On the machines, the cap was on the three largest sites in turn, and the runs with a signal had no passive links.
+
+**The first trigger was too sensitive.** Two bundles with three shards that were 200 ms late made a member signal. On healthy links that happened during the start of the network, and to one relay group about every ten seconds.
+The p99 was then 1.3 s instead of 0.6 s, and the last row's run may have begun at the slow pace for that reason. The trigger is now five late bundles within 2 s, with a limit that grows with the bundle, and none in a leader's first 12 s.
+
+**The price.** Byzantine members can signal falsely, or delay their shards, and so keep the network at the slow pace. A threshold above f would ignore every site of under a third of the members.
+
+**Still not built.** A compact log record for a bundle that is partly applied, which would remove the third step of the loop.

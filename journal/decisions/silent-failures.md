@@ -31,3 +31,20 @@ and no run had the earlier build. **A failure does not yet cost its firm only a 
 showed no gain in the one run that isolates them.
 
 The remaining step is to keep one follower connected. That at least doubles the links, so it should depend on the distance to the quorum. It was not built.
+
+## Passive links
+
+That step is now built, for all followers, because any of a trio's may win the election. It applies only if every quorum is at least 20 ms away, so 750 nodes on one machine have no more links than before.
+Passive links are not surveyed or swept: a sweep of 180,000 links after a failure would take each machine about a second, by estimate.
+
+| Three of 100 machines cut off, on five unequal sites; one run each | From the failed probe until a pair's follower leads | Worst window p99 |
+|---|---|---|
+| Without passive links | 4.4 s | 7.5 s |
+| With them | 0.7 s | 6.6 s |
+| With them, on a later build whose interval was 400 ms after a [false signal](congestion.md#the-signal) | 0.4 to 1.1 s, and 6 to 50 ms for trios | 3.9 s |
+
+The first two times are those of the second busiest payer, whose machine then ran six leaders. A leader's machine had about 4,700 sockets, and was 84% idle without load.
+
+**The target of 2 s is still missed, and the handshakes were not the only cause.** A new leader has missed about a second of bundles, and a cut for those is several times their size. In the last run, its first request went to a
+peer that was taking over too. The second was answered after 1.0 s, and the next request followed 1.6 s later, presumably after the verification. Near peers keep the latest 32 bundles in compact form, so
+sending those with their certificates would be about a fifth of the bytes. That was not built.
