@@ -3,7 +3,7 @@
 ## The problem
 
 Five sites have 120, 60, 60, 30 and 30 members, 20 to 250 ms apart, on 100 two-core machines. One site's machines are capped at 25 Mbit/s, and the cap moves
-every 15 s. The worst 10 s window had a p99 of 10.5 s at 6,000 payments/s. [The signal](#the-signal) ends the collapse. The sections before it record the first attempt.
+every 15 s. The worst 10 s window had a p99 of 10.5 s at 6,000 payments/s. [The signal](#the-signal) lets the network recover, but **its first windows still take up to 10 s.** The sections before it record the first attempt.
 
 ## The question for many machines
 
@@ -67,7 +67,7 @@ The first two windows have the aggregator in the capped site. In the last row, m
 2. Bursts lose packets, and payers time out. Several aggregators then bundle the same windows.
 3. A bundle that is partly applied, or a cut, is logged with a head for each batch, at about five times the size. The logs grew from 73 to over 200 MB/s, and they cross the same links to the followers.
 
-So the load has to fall at its source, and for all payers. A member whose shards keep arriving late broadcasts that. While more than a twentieth have done so within 20 s, all members use a longer interval
+So the load has to fall at its source, and for all payers. A member whose shards keep arriving late broadcasts that. While enough have done so within 20 s, all members use a longer interval
 and timeouts of 1.6 s, payers keep fewer batches in flight, and those members skip their turns unless they are the majority.
 
 | p99 by window in ms, one run each | Simulator, 20 s | 100 machines, 50 s |
@@ -76,12 +76,15 @@ and timeouts of 1.6 s, payers keep fewer batches in flight, and those members sk
 | No signal, but a late payer keeps two batches in flight, and slow rounds lengthen the interval to 300 ms | 8,492; 6,574 | |
 | Signal; 300 ms and two batches | 4,946; 3,346 | 6,429; 6,188; 1,608; 2,176; 1,989 |
 | The same without skipped turns | 4,712; 5,778 | |
-| Signal; 400 ms and one batch (chosen) | 2,274; 1,427 | 1,740; 1,774; 1,382; 1,374; 1,426 |
+| Signal; 400 ms and one batch | 2,274; 1,427 | 1,740; 1,774; 1,382; 1,374; 1,426 |
+| The same with a stricter trigger (chosen), on other machines | 2,734, in a run of 10 s | 9,547; 5,965; 1,991; 1,311; 3,305; 1,401 |
 
-On the machines, the cap was on the three largest sites in turn, and the runs with a signal had no passive links.
+On the machines, the cap was on the three largest sites in turn, and in the last row on a fourth too. Only the first and the last row had passive links.
 
 **The first trigger was too sensitive.** Two bundles with three shards that were 200 ms late made a member signal. On healthy links that happened during the start of the network, and to one relay group about every ten seconds.
-The p99 was then 1.3 s instead of 0.6 s, and the last row's run may have begun at the slow pace for that reason. The trigger is now five late bundles within 2 s, with a limit that grows with the bundle, and none in a leader's first 12 s.
+The p99 was then 1.3 s instead of 0.6 s, and its run under the cap may have begun at the slow pace for that reason. The trigger is now five late bundles within 2 s, with a limit that grows with the bundle, and none in a leader's first 12 s.
+That signals about a second later, and the first cap then causes most of the collapse again. Healthy links still gave 23 signals in 50 s, while followers were dialing, so the threshold was raised from a twentieth of the members to a twelfth.
+That value was not measured. The slow pace is enough if it starts early, so what is missing is a quick signal that a busy processor cannot cause, such as the kernel's count of retransmissions.
 
 **The price.** Byzantine members can signal falsely, or delay their shards, and so keep the network at the slow pace. A threshold above f would ignore every site of under a third of the members.
 

@@ -45,6 +45,9 @@ Passive links are not surveyed or swept: a sweep of 180,000 links after a failur
 
 The first two times are those of the second busiest payer, whose machine then ran six leaders. A leader's machine had about 4,700 sockets, and was 84% idle without load.
 
+Followers first spread their dials over 30 s. A load that began right after the start then had windows of 1.9, 1.6, 5.8, 3.4 and 0.6 s, whereas one without passive links began with 0.9 s on other machines.
+The dials are the likely cause, so they now take five minutes. That was not measured, and a failure in those minutes gains less.
+
 **The target of 2 s is still missed, and the handshakes were not the only cause.** A new leader has missed about a second of bundles, and a cut for those is several times their size. In the last run, its first request went to a
 peer that was taking over too. The second was answered after 1.0 s, and the next request followed 1.6 s later, presumably after the verification. Near peers keep the latest 32 bundles in compact form, so
 sending those with their certificates would be about a fifth of the bytes. That was not built.

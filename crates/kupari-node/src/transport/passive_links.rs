@@ -13,7 +13,7 @@ use super::{Endpoint, Transport};
 /// With a shorter round trip to a quorum, handshakes take little of a failover's time.
 const MIN_FAR_ROUND_TRIP_MS: u64 = 20;
 /// Followers spread their dials over this time for each member, so that handshakes delay no payment.
-const DIAL_PERIOD_PER_MEMBER: Duration = Duration::from_millis(100);
+const DIAL_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
 
 impl Transport {
     /// Notes when every quorum of this leader has a far member. The member keeps that result while it runs.

@@ -21,7 +21,7 @@ const SIGNAL_INTERVAL_MS: u64 = SIGNAL_LIFETIME_MS / 2;
 /// A new leader sends no signal for this long. Its handshakes, or those of a whole network, delay shards too.
 const STARTUP_MS: u64 = 12_000;
 /// The network slows down for one member in this many, but not for a single one.
-const CONGESTED_SHARE_DIVISOR: usize = 20;
+const CONGESTED_SHARE_DIVISOR: usize = 12;
 
 pub(crate) struct Congestion {
     /// By member: when its signal expires.
@@ -68,8 +68,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn network_is_congested_while_more_than_a_twentieth_of_the_members_have_signalled() {
-        let mut step = Step::from_test_network(&TestNetwork::new(40, 0));
+    fn network_is_congested_while_more_than_a_twelfth_of_the_members_have_signalled() {
+        let mut step = Step::from_test_network(&TestNetwork::new(24, 0));
         let mut congestion = Congestion::new(&step);
         let signals = [(0, 1), (1, 1), (2, 2), (3, 3), (SIGNAL_LIFETIME_MS + 1, 3)];
         let counts = signals.map(|(now_ms, member)| {
