@@ -51,6 +51,7 @@ impl Contract {
         let (account, governance) =
             (AccountId(state.accounts.members().len() as u32 - 1), &mut state.governance);
         governance.arrivals.insert(account);
+        governance.admission_heights.insert(account, state.height);
         governance.earlier_settlement_counts.insert(account, state.settlements.count);
         governance.addresses.insert(account, AddressRecord { serial: 0, addresses });
         governance.owners.entry(account).or_default().key = owner_key;

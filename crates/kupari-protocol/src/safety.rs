@@ -66,13 +66,14 @@ pub(crate) enum Abstention {
 
 impl Abstention {
     /// Returns whether the member must neither endorse nor report on `payer`.
-    /// A light account that a later block has opened had no header before.
+    /// An account that a later block has opened had no header before.
     pub fn covers(self, cut: &Cut, view: &LedgerView, payer: AccountId) -> bool {
         match self {
             Self::AwaitingHeight => true,
             Self::Through(height) => {
                 cut.get_block_height(payer) <= height
                     && view.light.get(payer).is_none_or(|entry| entry.opening_height <= height)
+                    && view.governance.admission_heights.get(&payer).is_none_or(|&it| it <= height)
             }
         }
     }

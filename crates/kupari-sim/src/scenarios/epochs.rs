@@ -428,6 +428,18 @@ fn admitted_members_pay_and_endorse_while_a_founder_is_offline_throughout() -> O
 }
 
 #[test]
+fn members_do_not_abstain_on_a_member_that_is_admitted_after_their_rollbacks() -> Outcome {
+    let mut simulation = start_network(create_config(4, 0))?;
+    for member in [PAYER, PAYEE] {
+        simulation.restore_member(member, DiskImage::default())?;
+        simulation.run_for(30_000)?;
+    }
+    let member = simulation.admit_member("new")?;
+    simulation.pay_and_wait(member, PAYEE)?;
+    simulation.wait_for_committee(member)
+}
+
+#[test]
 fn admitted_member_that_never_starts_does_not_raise_the_quorum() -> Outcome {
     let mut simulation = start_network(create_config(4, 0))?;
     let motion = simulation.confirm_application("absent")?;

@@ -60,6 +60,8 @@ pub struct Governance {
     pub arrivals: MemberSet,
     /// By admitted account, the number of settlements before its admission.
     pub earlier_settlement_counts: BTreeMap<AccountId, u64>,
+    /// By admitted account, the block of its admission.
+    pub admission_heights: BTreeMap<AccountId, u64>,
     /// The members that the next committee omits.
     pub departures: MemberSet,
     /// The f of the next committee, if a vote has changed it.
