@@ -224,8 +224,11 @@ fn assert_alert_metrics_exist(metrics: &str) {
     let names: BTreeSet<_> = words.filter(|word| word.starts_with("kupari_")).collect();
     let missing_names: Vec<_> =
         names.into_iter().filter(|name| !metrics.contains(&format!("\n{name}"))).collect();
-    // This one exists only while a window is open.
-    assert_eq!(missing_names, ["kupari_challenge_deadline_blocks"]);
+    // These exist only while a window is open, and while the member is late for an upgrade.
+    assert_eq!(
+        missing_names,
+        ["kupari_challenge_deadline_blocks", "kupari_upgrade_deadline_seconds"]
+    );
     for series in [
         "kupari_disk_sync_duration_seconds_count",
         r#"kupari_disk_free_bytes{volume="data"}"#,

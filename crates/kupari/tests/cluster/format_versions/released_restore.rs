@@ -2,7 +2,7 @@
 //! stored events that revert a release and discard statements.
 
 use super::released_devnet::{assert_contains, extract_devnet, fetch_events, start_devnet};
-use crate::harness::{expect_success, wait_until};
+use crate::harness::{TIMEOUT, expect_success, wait_until};
 
 async fn check_restored_devnet(name: &str) {
     let (cluster, expected) = extract_devnet("version-7", name).await;
@@ -14,7 +14,10 @@ async fn check_restored_devnet(name: &str) {
     assert_contains(&events.into(), &expected["events"], "events");
 
     expect_success(cluster.run_as_member(0, "deposit --amount 500.00 --id deposit-1").await);
-    cluster.pay("upgraded", 1, 0, 30).await;
+    let mut request = cluster.create_payment("upgraded", 0, 30);
+    request.allow_closed_payee = true;
+    let client = cluster.create_client(1);
+    client.call(|node| node.submit_payment(&request, TIMEOUT)).await.unwrap();
     wait_until("the payment has settled, and its closed payee is paid out", async || {
         expect_success(cluster.run_as_member(1, "settle").await);
         let accounts = cluster.ledger().get_view().await.ok()?.accounts;
