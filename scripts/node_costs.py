@@ -8,6 +8,7 @@ figures are per second.
 """
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -38,7 +39,9 @@ def read_counters(process_id: int) -> Counter[str]:
             continue
         counters[f"{name.strip()} us"] += run_ns // 1000
         counters[f"{name.strip()} switches"] += switch_count
-        counters["all us"] += run_ns // 1000
+    # Unlike the sum of the threads, this includes those that have ended.
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    counters["all us"] = sum(map(int, fields[11:13])) * 1_000_000 // os.sysconf("SC_CLK_TCK")
     for line in Path(f"/proc/{process_id}/io").read_text().splitlines():
         name, value = line.split(": ")
         if name in ("read_bytes", "write_bytes", "wchar", "syscw"):
