@@ -14,6 +14,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Building the handover](decisions/building-the-handover.md)
 - [Checkpoints that span several blocks](decisions/checkpoint-uploads.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
+- [Followers, totals and commits with cold caches](decisions/cold-caches.md)
 - [Collector groups, handovers and retries of a pipelined network](decisions/collector-groups.md)
 - [Column profiles](decisions/column-profiles.md)
 - [Changing the committee](decisions/committee-handover.md)
@@ -92,6 +93,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Figures on 150 machines, of releases before version 8](measurements/many-machines-figures.md)
 - [Many machines](measurements/many-machines.md)
 - [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
+- [Where a node's time goes](measurements/node-costs.md)
 - [One hour at peak load](measurements/one-hour.md)
 - [Figures on one machine, from version 0.1.0 to header format 3](measurements/one-machine-figures.md)
 - [Speed on one machine](measurements/one-machine-speed.md)

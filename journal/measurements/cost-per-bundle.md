@@ -23,7 +23,7 @@ the backup's heartbeat. A trace of a commit showed twelve `stat` calls and a rea
 | 64-bit coefficients in the batch verification of signatures | 2,119 to 2,004 µs for 170 signatures |
 | Five `stat` calls per commit, and the modification time taken after the sync | Not measured. The read after the sync still finds any older copy. |
 | The heartbeat and the search index follow the step instead of timers | Not measured |
-| Buffered log writes, so that the read comes from the page cache | The log's thread fell from 15.8% to 14.4 and 14.9% of the samples. Not adopted: it would put every log into the page cache. |
+| Buffered log writes, so that the read comes from the page cache | The log's thread fell from 15.8% to 14.4 and 14.9% of the samples. Not adopted [at first](../decisions/cold-caches.md): it puts every log into the page cache. |
 
 ## Every member must verify every payer's signature
 
