@@ -78,13 +78,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let window_starts_ms = (start_ms..simulation.now_ms).step_by(WINDOW_MS as usize);
     let used_cores = simulation.cores.used_us as f64 / (1e6 * f64::from(options.seconds));
     simulation.rate = 0;
-    simulation.run_for(RECOVERY_MS - 1_000);
-    // Gossip and audits go on, so a single sample could find one of those in a queue that has drained.
-    let mut backlogged_members = Vec::from_iter(0..member_count);
-    for _ in 0..10 {
-        simulation.run_for(100);
-        backlogged_members.retain(|&member| simulation.links.count_backlog_bytes(member) > 0);
-    }
+    simulation.run_for(RECOVERY_MS);
     let window_p99s_ms = window_starts_ms.map(|start_ms| {
         let window_ms = start_ms..start_ms + WINDOW_MS;
         simulation.compute_finality(|payment| window_ms.contains(&payment.scheduled_ms)).p99_ms
@@ -183,7 +177,13 @@ fn check_recovery_with_window(
     let recovered_ms = simulation.now_ms + RECOVERY_MS;
     simulation.run_for(2 * RECOVERY_MS);
     simulation.rate = 0;
-    simulation.run_for(RECOVERY_MS);
+    simulation.run_for(RECOVERY_MS - 1_000);
+    // Gossip and audits go on, so a single sample could find one of those in a queue that has drained.
+    let mut backlogged_members = Vec::from_iter(0..member_count);
+    for _ in 0..10 {
+        simulation.run_for(100);
+        backlogged_members.retain(|&member| simulation.links.count_backlog_bytes(member) > 0);
+    }
 
     let normal = simulation.compute_finality(|payment| payment.scheduled_ms < normal_end_ms);
     let recovered = simulation.compute_finality(|payment| payment.scheduled_ms >= recovered_ms);
