@@ -112,7 +112,7 @@ check_guard closing-reserve kupari-contract/src/account.rs \
 check_guard ledger-cut $protocol/chain/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
 check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(header)' '|| true'
 check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
-check_guard stored-remittances $protocol/feed/incoming/early.rs 'key.1 <= next_index' 'false'
+check_guard stored-remittances $protocol/feed/incoming/early.rs 'entry.can_store_proof(step, key, &self.stored_bytes)' 'false'
 check_guard partial-locks $safety/reduction.rs 'Ok(_) => endorsable.extend_from_slice(chain),' 'Ok(_) => {}'
 check_guard reduction-proof $protocol/aggregation/endorser/held.rs 'chain.check_double_spend(step, signed, conflict);' ''
 check_guard inherited-ids $protocol/node.rs \

@@ -27,7 +27,7 @@ pub(crate) struct ChainState {
     pub cut: Cut,
     /// By payer.
     pub locks: AccountMap<LockedChain>,
-    /// By payer and index, the unverified remittances of its locked batches and of the next one.
+    /// By payer and index, the unverified remittances of its batches above the head.
     pub stored_remittances: BTreeMap<(AccountId, u64), RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
     pub abstention: Option<Abstention>,

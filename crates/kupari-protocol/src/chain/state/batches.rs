@@ -66,8 +66,9 @@ impl MemberState {
             self.get_locked_chain(payer).batches.iter().any(|lock| lock.header() == header);
         update_cut(&mut self.chain.cut);
         self.release_locks(head, was_abstaining);
-        // Remittances above the head stay only if the locked chain leads to them.
-        let last_index = if is_locked { header.index } else { u64::MAX };
+        // A skip or seal that the locked chain does not lead to voids the batches above it.
+        let is_voiding = !is_locked && (header.is_skip() || header.is_seal());
+        let last_index = if is_voiding { u64::MAX } else { header.index };
         let decided =
             self.chain.stored_remittances.extract_if((payer, 0)..=(payer, last_index), |_, _| true);
         decided.for_each(drop);

@@ -5,9 +5,9 @@
 //! is dropped can be fetched again, unless the payer has lost its disks.
 //!
 //! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
-//! copy of the ids, without which it holds every payment. So the remittances of a batch that stays
-//! locked do not expire. Those of each payer's locks and next batch also go into the member's state, where they
-//! outlast its leader: on arrival, or with the lock if they are large.
+//! copy of the ids, without which it holds every payment. So remittances also go into the member's
+//! state, where they outlast its leader: on arrival, or with the lock if they are large. Those that are
+//! stored or locked do not expire.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -118,19 +118,18 @@ impl EarlyRemittances {
         }
     }
 
-    /// Stores the proofs of each payer's locks and of its next batch. It runs in the step that locks a batch, so
+    /// Stores the proofs above each payer's head. It runs in the step that locks a batch, so
     /// the record is durable before the endorsement is sent.
     pub fn store_proofs(&mut self, step: &mut Step) {
         self.unstored_payers.retain(|&payer| {
             let (state, mut has_unstored) = (step.state(), false);
             let first_key = (payer, state.cut().get_index(payer) + 1);
-            let next_index = state.get_locked_index(payer) + 1;
             self.stored_bytes.extract_if((payer, 0)..first_key, |_, _| true).for_each(drop);
             for (&key, entry) in self.entries.range(first_key..=(payer, u64::MAX)) {
-                if step.state().stored_remittances().contains_key(&key) {
+                if step.state().stored_remittances().get(&key) == Some(&entry.proof) {
                     continue;
                 }
-                if key.1 <= next_index && entry.can_store_proof(step, key, &self.stored_bytes) {
+                if entry.can_store_proof(step, key, &self.stored_bytes) {
                     self.stored_bytes.insert(key, entry.encoded_bytes);
                     step.record_lazily(ChainRecord::StoreRemittancesAt(key, entry.proof.clone()));
                 } else {
@@ -145,7 +144,8 @@ impl EarlyRemittances {
     pub fn advance(&mut self, step: &mut Step, fetch_queue: &mut FetchQueue) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
-            if step.state().find_lock(payer, index).is_some() {
+            let is_stored = step.state().stored_remittances().contains_key(&(payer, index));
+            if is_stored || step.state().find_lock(payer, index).is_some() {
                 entry.received_ms = step.now_ms();
             }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;

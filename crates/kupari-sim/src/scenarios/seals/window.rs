@@ -286,9 +286,7 @@ fn offline_payee_keeps_the_ids_of_a_window_that_was_certified_without_its_payer(
     })
 }
 
-/// A known issue: a payee stores the remittances only of the batches that it has locked, and of the next one.
 #[test]
-#[should_panic(expected = "the saved payments")]
-fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() {
-    recover_ids_from_an_offline_payee(1, true, |_, _| Ok(())).unwrap();
+fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() -> Outcome {
+    recover_ids_from_an_offline_payee(1, true, |_, _| Ok(()))
 }
