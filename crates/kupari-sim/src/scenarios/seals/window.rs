@@ -290,3 +290,14 @@ fn offline_payee_keeps_the_ids_of_a_window_that_was_certified_without_its_payer(
 fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() -> Outcome {
     recover_ids_from_an_offline_payee(1, true, |_, _| Ok(()))
 }
+
+/// A known issue: the payee has the remittances, but never sees the batches that a seal executes.
+#[test]
+#[should_panic(expected = "the saved payments")]
+fn payee_without_locks_keeps_the_ids_of_a_sealed_window() {
+    recover_ids_from_an_offline_payee(1, false, |simulation, _| {
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)
+    })
+    .unwrap();
+}
