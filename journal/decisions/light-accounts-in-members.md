@@ -3,7 +3,7 @@
 ## The problem
 
 Every table of a member and of the contract had one entry per account, and most had one per pair. With 50,000 accounts a dense cut has 2.5 billion totals,
-a view has 50,000 accounts in every block, and a checkpoint does not fit a block. The [manual](../../docs/light-accounts.md) has the rules that we built.
+a view has 50,000 accounts in every block, and a checkpoint does not fit a block. The [manual](light-accounts-rules.md) has the rules that we built.
 
 ## Decisions
 

@@ -17,7 +17,7 @@ After each rollback and at the end, they submitted the earlier ids again, and co
 | [Membership](../../docs/membership.md) | An admitted member can pay at once. Receipts and backups from before a key replacement stay valid. No honest member is slashed. |
 | [Replication](../../docs/replication.md#voting-before-the-history-is-copied) | A node without the whole history never treats an old id as new. The loss of one more disk is no rollback. |
 | [Ledger](../../docs/ledger.md#wallets) | A redemption needs the owner and the issuer, and executes once for each member and id. |
-| [Light accounts](../../docs/light-accounts.md) | The first two rows hold with lost, restored and copied disks. An account can spend what it has received. |
+| [Light accounts](../decisions/light-accounts-rules.md) | The first two rows hold with lost, restored and copied disks. An account can spend what it has received. |
 
 ## Runs
 
