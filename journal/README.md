@@ -102,6 +102,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Finality of the pipelined data plane on many machines](measurements/pipelined-finality.md)
 - [The soak test](measurements/soak.md)
 - [Throughput: the busiest payer, and bytes per payment](measurements/throughput.md)
+- [Two designs that were built and left out](measurements/unreleased-branches.md)
 
 ## Reviews
 
