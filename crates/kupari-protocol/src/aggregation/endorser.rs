@@ -306,7 +306,7 @@ impl Endorser {
                 now_ms + pacemaker.get_idle_interval_ms() / 4
             } else if is_expected && !ranking.is_likely_primary(step, held.aggregator) {
                 // The owner of a slot needs one bundle, and another for stragglers.
-                now_ms + pacemaker.get_slot_ms(0)
+                now_ms + pacemaker.get_slot_ms(0) / 2
             } else {
                 next_turn_ms
             };

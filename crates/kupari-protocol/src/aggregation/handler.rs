@@ -228,6 +228,9 @@ impl Aggregation {
         aggregator: AccountId,
         certificate: &Arc<Certificate>,
     ) -> Result<Option<CertificateOutcome>, InvalidData> {
+        if self.endorser.holds_bundle(aggregator, &certificate.root) {
+            self.ranking.note_certificate_time(step.now_ms(), aggregator);
+        }
         let verified = self.own_certificates.extract_if(.., |own| **own == *certificate).next();
         let certified =
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
@@ -244,7 +247,7 @@ impl Aggregation {
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
             step.stage_times.add_time("round", round_ms);
-            self.pacemaker.handle_round(aggregator, round_ms);
+            self.pacemaker.handle_round(step.now_ms(), aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
             if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
@@ -258,6 +261,9 @@ impl Aggregation {
                     || aggregator == step.member
                     || payer_count > step.membership.committee.fault_tolerance(),
             );
+            if self.ranking.is_current_or_former_primary(step, aggregator) {
+                self.pacemaker.handle_primary_certificate(step.now_ms(), payer_count);
+            }
             self.relay.note_signers(&certificate.signers);
         }
         let sets_turn =

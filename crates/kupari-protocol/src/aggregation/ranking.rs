@@ -59,6 +59,10 @@ pub(crate) struct Ranking {
     order: Vec<AccountId>,
     /// By member.
     penalties: Vec<Penalty>,
+    /// By member, when a certificate last arrived for one of its bundles.
+    certificate_times_ms: Vec<u64>,
+    /// When the latest bundle with a new batch was certified.
+    certified_ms: Option<u64>,
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
     clock_offset_ms: i64,
@@ -82,6 +86,8 @@ impl Ranking {
         Self {
             topology: Topology::new(membership.registry.account_count()),
             penalties: vec![Penalty::default(); membership.registry.account_count()],
+            certificate_times_ms: vec![0; membership.registry.account_count()],
+            certified_ms: None,
             order,
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
@@ -166,6 +172,13 @@ impl Ranking {
             || member == self.select_aggregator(step)
     }
 
+    /// Returns whether `member` is the selected aggregator, that of the previous turn, or one between them.
+    pub fn is_current_or_former_primary(&self, step: &Step, member: AccountId) -> bool {
+        let selected = self.select_aggregator(step);
+        let mut former = self.iter_reachable(step, 1).take_while(|&it| it != selected);
+        member == selected || former.any(|it| it == member)
+    }
+
     fn owns_near_slot(&self, step: &Step, member: AccountId) -> bool {
         let (time_ms, [earlier_count, later_count]) =
             (self.get_time_ms(step), EXPECTED_SLOT_COUNTS);
@@ -196,7 +209,7 @@ impl Ranking {
         tracing::debug!(aggregator = member.0, "an aggregator is late");
         // In an outage every aggregator is late.
         let has_recent_certificate =
-            self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms;
+            self.certified_ms.is_some_and(|ms| step.now_ms() <= ms + step.tuning.rotation_ms);
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
         let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
@@ -208,8 +221,18 @@ impl Ranking {
         penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
     }
 
+    /// Notes a certificate for a bundle of `aggregator`, which is not verified if it has no new batch.
+    pub fn note_certificate_time(&mut self, now_ms: u64, aggregator: AccountId) {
+        self.certificate_times_ms[aggregator.index()] = now_ms;
+    }
+
+    pub fn get_certificate_time_ms(&self, aggregator: AccountId) -> u64 {
+        self.certificate_times_ms[aggregator.index()]
+    }
+
     /// Takes a certificate of `aggregator` as evidence that other payers are using it.
     pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
+        self.certified_ms = Some(step.now_ms());
         let penalty = self.update_penalty(step, aggregator);
         if penalty.is_late() && penalty.return_count < MAX_RETURN_COUNT {
             penalty.late_until_turn = 0;

@@ -125,6 +125,15 @@ impl Relay {
         self.loss_meter.are_shards_late(now_ms)
     }
 
+    /// Returns whether the shards of several certified bundles are still on their way, as on a congested link.
+    pub fn has_overtaken_bundles(&self) -> bool {
+        self.awaited.iter().filter(|awaited| awaited.is_overtaken()).count() >= MIN_AWAITED_COUNT
+    }
+
+    pub fn awaits_bundle(&self, root: &Digest) -> bool {
+        self.awaited.iter().any(|awaited| awaited.notice.root == *root)
+    }
+
     pub fn note_signers(&mut self, signers: &MemberSet) {
         self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
         self.recent_signers.push_front(signers.clone());

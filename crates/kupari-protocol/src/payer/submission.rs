@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use kupari_types::{AccountId, Batch, Header};
 
+use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::pacemaker::ticks::{TickReport, TickTracker};
@@ -26,14 +27,25 @@ const OVERLOADED_SOLO_PERIOD: u32 = 4;
 const BUSY_PRIMARY_FACTOR: u64 = 2;
 const BUSY_BACKUP_FACTOR: u64 = 3;
 
+/// A slow aggregator sends few bundles. One that certifies this many without a batch is censoring it.
+const CENSORED_SKIP_COUNT: u32 = 3;
+
 /// The aggregator that has the outstanding batches.
 struct Primary {
     aggregator: AccountId,
     since_ms: u64,
     /// The time of its latest message as an aggregator.
     heard_ms: u64,
+    /// The certified bundles that it has started without the first outstanding batch, although it had that.
+    skip_count: u32,
     /// The index and the build time of each batch that went to it first, until it has answered.
     unanswered: Vec<(u64, u64)>,
+}
+
+impl Primary {
+    fn is_censoring(&self) -> bool {
+        self.skip_count >= CENSORED_SKIP_COUNT
+    }
 }
 
 /// The attempts beside the primary to get a late batch certified.
@@ -47,6 +59,15 @@ struct Backup {
     first_slot_ms: u64,
     solo_round_ms: u64,
     solo_round_count: u32,
+    /// Whether they are for the payments that waited behind a late batch.
+    is_follow_up: bool,
+}
+
+impl Backup {
+    /// Slots that are late too show an overload, which more of them would sustain.
+    fn are_slots_late(&self, now_ms: u64, pacemaker: &Pacemaker) -> bool {
+        now_ms > self.first_slot_ms + pacemaker.get_timeout_ms()
+    }
 }
 
 #[derive(Default)]
@@ -59,6 +80,11 @@ pub(crate) struct Submitter {
     waiting_since_ms: u64,
     primary: Option<Primary>,
     backup: Option<Backup>,
+    /// When the payer left a late primary. Until its current one has certified a bundle, new batches use the
+    /// backup slots at once.
+    unserved_since_ms: Option<u64>,
+    /// Until when a new batch has the payments that waited for a slot's certificate, and so uses slots at once.
+    follow_up_until_ms: u64,
     ticks: TickTracker,
     /// The aggregator whose ticks those are.
     timed_aggregator: Option<AccountId>,
@@ -180,6 +206,27 @@ impl Submitter {
         }
     }
 
+    /// Notes that a bundle, which arrived from `aggregator` at `received_ms`, is certified and applied.
+    pub fn handle_certified_bundle(
+        &mut self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        aggregator: AccountId,
+        received_ms: u64,
+    ) {
+        self.handle_aggregator_progress(step.now_ms(), aggregator);
+        // A large batch may wait for its payer's share of bytes.
+        if let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator)
+            && self.batches.first().is_some_and(|batch| {
+                batch.estimate_size() as u64 <= BUNDLE_BYTE_LIMITS.reserved_burst
+            })
+            && received_ms
+                >= self.submitted_times_ms[0].max(primary.since_ms) + pacemaker.get_round_ms()
+        {
+            primary.skip_count += 1;
+        }
+    }
+
     /// Takes the answer of `aggregator` to the batch at `index`.
     pub fn handle_report(
         &mut self,
@@ -212,7 +259,11 @@ impl Submitter {
     ) {
         let started_ms = pacemaker.get_wave(step.now_ms()).map_or(0, |wave| wave.started_ms);
         self.is_wave_start = std::mem::replace(&mut self.wave_started_ms, started_ms) != started_ms;
-        self.drop_decided_batches(step);
+        self.drop_decided_batches(step, pacemaker);
+        let certified_ms = ranking.get_certificate_time_ms(ranking.select_aggregator(step));
+        let are_slots_late =
+            self.backup.as_ref().is_some_and(|it| it.are_slots_late(step.now_ms(), pacemaker));
+        self.unserved_since_ms.take_if(|since_ms| *since_ms < certified_ms || are_slots_late);
         if self.batches.is_empty() {
             return;
         }
@@ -223,10 +274,15 @@ impl Submitter {
         if !step.has_quorum_connected() || is_chain_sealed(step) {
             // No aggregator is to blame. The window is resent once the links are back.
             self.submitted_times_ms.fill(now_ms);
-            (self.primary, self.backup) = (None, None);
+            (self.primary, self.backup, self.unserved_since_ms) = (None, None, None);
             return;
         }
-        let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
+        let is_censored = self.primary.as_ref().is_some_and(Primary::is_censoring);
+        let is_busy = !is_censored && !step.poll_deadline(self.get_serving_until_ms(pacemaker));
+        let is_follow_up =
+            now_ms < self.follow_up_until_ms && self.submitted_times_ms.last() == Some(&now_ms);
+        let is_already_late = is_follow_up || self.unserved_since_ms.is_some();
+        let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking, is_busy);
         // An aggregator whose turn has ended still bundles what it has.
         let is_handover = |primary: &Primary| {
             self.backup.is_none() && ranking.is_likely_primary(step, primary.aggregator)
@@ -234,20 +290,28 @@ impl Submitter {
         if !self.primary.as_ref().is_some_and(is_handover) {
             self.follow_ranking(step, ranking);
         }
+        if is_primary_late && !is_busy {
+            self.unserved_since_ms = Some(now_ms);
+        }
         let timeout_ms = pacemaker.get_timeout_ms();
-        let is_backup_due = match step.poll_deadline(self.get_serving_until_ms(pacemaker)) {
-            true => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
-            false => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
-        };
+        let is_backup_due = is_follow_up
+            || self.unserved_since_ms.is_some()
+            || step.poll_deadline(match is_busy {
+                true => self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms,
+                false => self.submitted_times_ms[0] + timeout_ms,
+            });
         if self.backup.is_none() && is_backup_due {
             self.backup = self.batches.last().map(|last| Backup {
                 last_index: last.header().index,
                 started_ms: now_ms,
                 slot_start_ms: None,
-                first_slot_ms: now_ms + pacemaker.get_first_slot_delay_ms(now_ms),
+                first_slot_ms: now_ms
+                    + if is_already_late { 0 } else { pacemaker.get_first_slot_delay_ms(now_ms) },
                 solo_round_ms: now_ms + pacemaker.get_solo_round_delay_ms(0),
                 solo_round_count: 0,
+                is_follow_up,
             });
+            self.follow_up_until_ms = 0;
         }
         self.advance_backup(step, chain, pacemaker, ranking);
     }
@@ -258,7 +322,7 @@ impl Submitter {
         if is_due { self.batches.clone() } else { Vec::new() }
     }
 
-    fn drop_decided_batches(&mut self, step: &mut Step) {
+    fn drop_decided_batches(&mut self, step: &mut Step, pacemaker: &Pacemaker) {
         if !self.batches.first().is_some_and(|batch| step.is_applied(batch)) {
             return;
         }
@@ -268,12 +332,20 @@ impl Submitter {
         let decided_count = child.unwrap_or(self.batches.len());
         self.batches.drain(..decided_count);
         self.is_wave_start |= self.batches.is_empty();
-        self.backup
-            .take_if(|backup| child.is_none() || backup.last_index <= cut.get_index(step.member));
+        let is_over =
+            |it: &mut Backup| child.is_none() || it.last_index <= cut.get_index(step.member);
+        if let Some(backup) = self.backup.take_if(is_over)
+            && backup.slot_start_ms.is_some()
+            && !backup.is_follow_up
+            && !backup.are_slots_late(step.now_ms(), pacemaker)
+        {
+            self.follow_up_until_ms = step.now_ms() + 2 * pacemaker.get_interval_ms();
+        }
         self.waiting_since_ms = step.now_ms();
         for submitted_ms in self.submitted_times_ms.drain(..decided_count) {
             step.stage_times.add_time("certification", step.now_ms() - submitted_ms);
         }
+        self.primary.iter_mut().for_each(|primary| primary.skip_count = 0);
     }
 
     /// Returns until when the primary counts as slow instead of faulty: longer after the latest large certificate
@@ -291,15 +363,18 @@ impl Submitter {
         step: &mut Step,
         pacemaker: &Pacemaker,
         ranking: &mut Ranking,
+        is_busy: bool,
     ) -> bool {
         let Some(primary) = &self.primary else { return false };
-        let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
-        let is_busy = !step.poll_deadline(self.get_serving_until_ms(pacemaker));
+        // A batch that a backup slot has certified does not restart the timeout.
+        let sent_ms =
+            self.unserved_since_ms.unwrap_or(self.submitted_times_ms[0]).max(primary.since_ms);
         let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
+        let heard_ms = if primary.is_censoring() { 0 } else { primary.heard_ms };
         // An aggregator on a timer bundles at every tick, but one that runs in waves is silent between them.
         let silence_factor = if pacemaker.get_wave(step.now_ms()).is_some() { factor } else { 1 };
         let silence_ms =
-            sent_ms.max(primary.heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
+            sent_ms.max(heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
@@ -322,6 +397,7 @@ impl Submitter {
                 aggregator,
                 since_ms: step.now_ms(),
                 heard_ms: 0,
+                skip_count: 0,
                 unanswered: Vec::new(),
             };
             // After a handover, the new aggregator has locked what the payer has.

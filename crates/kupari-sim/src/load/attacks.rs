@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use kupari_protocol::api::{PaymentRequest, QueueRequest, Request};
 use kupari_protocol::message::AggregationMessage;
-use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
+use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{AccountId, MemberSet, Remittance};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::LoadSimulation;
-use crate::byzantine::{Behavior, Corrupter, Observations, Scenario, Spoiler, is_censored};
+use crate::byzantine::{
+    Behavior, Corrupter, Observations, RelayBypass, Scenario, Spoiler, is_censored, iter_turns,
+};
 use crate::crypto::{RecordingSigner, shift_endorsement};
 use crate::queue::EventQueue;
 use crate::simulation::START_UNIX_MS;
@@ -28,6 +30,7 @@ pub(super) struct LoadAdversary {
     ranking: Vec<AccountId>,
     spoilers: BTreeMap<usize, Spoiler>,
     observations: Observations,
+    relay_bypass: RelayBypass,
     /// With their senders and recipients.
     delayed_messages: EventQueue<([usize; 2], PeerMessage)>,
     /// The messages that each behavior made up, changed, delayed or dropped.
@@ -35,17 +38,16 @@ pub(super) struct LoadAdversary {
 }
 
 impl LoadSimulation {
-    /// Makes f members Byzantine for the next `duration_ms`. In `Combined`, they are in the first two sites.
+    /// Makes f members Byzantine for the next `duration_ms`.
     pub(super) fn start_attack(&mut self, scenario: Scenario, duration_ms: u64) {
         let ranking = rank_aggregators(&self.membership);
         let byzantine_count =
             scenario.get_byzantine_count(self.membership.committee.fault_tolerance());
-        let is_preferred = |it: AccountId| {
-            scenario != Scenario::Combined || self.links.shape.get_site(it.index()) < 2
-        };
+        let get_site = |member: AccountId| self.links.shape.get_site(member.index());
         let mut members =
-            scenario.select_members(self.list_in_turn_order(&ranking), is_preferred, &mut self.rng);
+            scenario.select_members(self.list_in_turn_order(&ranking), get_site, &mut self.rng);
         members.truncate(byzantine_count);
+        tracing::info!(?members, "these members are Byzantine");
         let behaviors = members
             .iter()
             .enumerate()
@@ -69,16 +71,14 @@ impl LoadSimulation {
             ranking,
             spoilers,
             observations: Observations::default(),
+            relay_bypass: RelayBypass::default(),
             delayed_messages: EventQueue::new(),
             attack_counts: BTreeMap::new(),
         });
     }
 
     fn list_in_turn_order(&self, ranking: &[AccountId]) -> Vec<AccountId> {
-        let turn = (START_UNIX_MS + self.now_ms) / Tuning::default().rotation_ms;
-        let mut members = ranking.to_vec();
-        members.rotate_left(turn as usize % ranking.len());
-        members
+        iter_turns(ranking, START_UNIX_MS + self.now_ms).collect()
     }
 
     /// Returns what is sent now instead of `message`.
@@ -105,6 +105,8 @@ impl LoadSimulation {
         let mut corrupter = Corrupter {
             sender,
             recipient,
+            honest_primary: iter_turns(&adversary.ranking, START_UNIX_MS + self.now_ms)
+                .find(|&member| !adversary.coalition.contains(member)),
             behaviors,
             coalition: &adversary.coalition,
             observations: &adversary.observations,
@@ -125,6 +127,13 @@ impl LoadSimulation {
     /// Keeps the batches that any member submits, as the coalition learns them from bundles.
     pub(super) fn observe_message(&mut self, from: usize, message: &PeerMessage) {
         let Some(adversary) = &mut self.adversary else { return };
+        if let Some(behaviors) = adversary.behaviors.get(&from)
+            && let Some(bundle) =
+                adversary.relay_bypass.find_bundle(&self.members[from].node, behaviors, message)
+        {
+            let peers = (0..self.members.len()).filter(|&to| to != from);
+            return self.send_message(from, peers, &bundle);
+        }
         let PeerMessage::Aggregation(AggregationMessage::Submit(batch)) = message else { return };
         adversary.observations.add_message(message);
         adversary.observations.truncate(MAX_OBSERVATION_COUNT);

@@ -51,6 +51,7 @@ impl Routes {
         topology: &Topology,
         plan: Plan,
         reachable_peers: Vec<AccountId>,
+        signers: &MemberSet,
     ) -> Arc<[Group]> {
         let omitted = list_omitted_peers(membership, topology, &reachable_peers);
         let recipients: MemberSet =
@@ -70,7 +71,9 @@ impl Routes {
             let offset = ranked.len() * self.rotation_per_mille / 1_000;
             ranked.rotate_left(offset);
         }
-        ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
+        ranked.sort_by_key(|&member| {
+            (!topology.has_spare_bandwidth(member), !signers.contains(member))
+        });
         let get_distance_ms = |member: AccountId, relay: AccountId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));

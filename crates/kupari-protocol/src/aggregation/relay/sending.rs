@@ -108,7 +108,9 @@ impl Relay {
         let payload = encode_payload(bundle);
         let plan = Plan::new(step.membership.registry.account_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
-        let groups = self.routes.select_groups(step.now, &step.membership, topology, plan, peers);
+        let signers = peers.iter().copied().filter(|&peer| self.is_recent_signer(peer)).collect();
+        let groups =
+            self.routes.select_groups(step.now, &step.membership, topology, plan, peers, &signers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);
         if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
             return None;
