@@ -43,7 +43,7 @@ use crate::step::invalid::InvalidData;
 const FIRST_QUERY_DELAY_MS: u64 = 100;
 /// The delay after an answer that had nothing new. It doubles up to `QUERY_TIMEOUT_MS`.
 const EMPTY_PAGE_DELAY_MS: u64 = 100;
-pub(super) const QUERY_TIMEOUT_MS: u64 = 3_000;
+const QUERY_TIMEOUT_MS: u64 = 3_000;
 /// The queries that may be active at once. It bounds the memory of the pages that wait for their
 /// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
 const MAX_ACTIVE_QUERIES: usize = 64;

@@ -16,9 +16,6 @@ use kupari_types::{AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Re
 /// The texts of one batch, and their lengths and amounts.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 33 * MAX_BATCH_PAYMENTS;
 
-/// The requester repeats its query after this time, so a page that has not started to leave would be a duplicate.
-const PAGE_LIFETIME_MS: u64 = super::backfill::QUERY_TIMEOUT_MS;
-
 define_tagged_enum! {
     /// A message about the receipts of saved payments.
     #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,7 +51,7 @@ impl MessageLimits for FeedMessage {
     fn get_traffic(&self) -> Traffic {
         let (name, class, lifetime_ms) = match self {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
-            Self::ReceiptPage(_) => ("receipt_page", Repair, PAGE_LIFETIME_MS),
+            Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::Remittances { .. } => ("remittances", Bundles, LIFETIME_MS),
             Self::StoreReceiptBackup(_) => ("store_receipt_backup", Bundles, LIFETIME_MS),
             Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
