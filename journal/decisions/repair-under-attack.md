@@ -53,3 +53,8 @@ a bundle still cannot sign its reduction, and a reduction omits at most f payers
 Do the 13 scenarios stay under 2 s with 300 members as processes, where TCP, TLS, disks and shared cores are real? One machine cannot run that network at a 100 ms interval.
 
 They do not: see [the results](../../docs/byzantine.md#measured-finality). All 13 also ran as 16 processes on one machine, with every payment saved and no violation.
+
+## What is open
+
+Seed 503 of `promises_hold_across_departures_under_random_faults` fails: about 150 KB of receipt pages need over 5 s to leave two send queues. Dropping a queued page after 3 s cured that seed, but gave the member on a
+thin link 20.6 s instead of under 15 s, so it was reverted. An overloaded member repeats its query only after 12 s. Replacing a queued page by its duplicate was not tried.
