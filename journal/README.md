@@ -41,6 +41,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A ledger that loses its disk, or its clock](decisions/ledger-restore.md)
 - [Settlement: a checkpoint that proves itself](decisions/ledger.md)
 - [Light accounts on the ledger and in members](decisions/light-accounts-in-members.md)
+- [Light nodes](decisions/light-nodes.md)
 - [A retry that paid twice, and answers that were too early](decisions/linearizability.md)
 - [Links in the simulator](decisions/link-model.md)
 - [Load from several machines, and a directory per host](decisions/load-machines.md)
