@@ -161,6 +161,16 @@ async fn run_session<T>(
     let resources = monitor.finish().await?;
     let history = session.take_history();
     let groups = match &devnet.options().layout {
+        _ if options.groups.is_empty() && !devnet.get_light_indexes().is_empty() => {
+            let light_indexes = devnet.get_light_indexes();
+            let groups = [("members", 0..light_indexes.start), ("light accounts", light_indexes)];
+            groups
+                .map(|(name, indexes)| MemberGroup {
+                    name: name.to_owned(),
+                    members: indexes.collect(),
+                })
+                .into()
+        }
         Some(layout) if options.groups.is_empty() => layout.list_site_groups(devnet.member_count()),
         _ => options.groups.clone(),
     };

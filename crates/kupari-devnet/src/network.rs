@@ -4,6 +4,7 @@ mod control;
 mod create;
 mod layout;
 mod ledger;
+mod light;
 mod manifest;
 mod membership;
 mod options;
@@ -84,7 +85,11 @@ impl Devnet {
             let name = entry.file_name();
             let name = name.to_string_lossy();
             match options.layout {
-                None => name.starts_with("member-") || create::ENTRIES.contains(&&*name),
+                None => {
+                    name.starts_with("member-")
+                        || name.starts_with(light::NAME_PREFIX)
+                        || create::ENTRIES.contains(&&*name)
+                }
                 Some(_) => [HOSTS_DIRECTORY, LOAD_DIRECTORY].contains(&&*name),
             }
         };
@@ -110,7 +115,8 @@ impl Devnet {
             Arc::new(Membership::from_verified_keys(read_json(&manifest.genesis_file)?)?);
         let membership = read_roster_file(&manifest.genesis_file, &membership)?;
         // A client holds one connection per node.
-        let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count();
+        let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count()
+            + manifest.light_accounts.len();
         kupari_files::raise_open_file_limit(max_node_count as u64);
         Ok(Self(Arc::new(Shared {
             http: create_http_client(&TrustRoots::None)?,
@@ -129,9 +135,9 @@ impl Devnet {
         directory: &Path,
         index: usize,
     ) -> anyhow::Result<(Vec<String>, String)> {
-        let Manifest { members, .. } = read_json(&directory.join(MANIFEST_FILE))?;
-        let member_count = members.len();
-        let member = members.into_iter().nth(index).with_context(|| {
+        let Manifest { members, light_accounts, .. } = read_json(&directory.join(MANIFEST_FILE))?;
+        let member_count = members.len() + light_accounts.len();
+        let member = members.into_iter().chain(light_accounts).nth(index).with_context(|| {
             format!("--member is {index}, but must be below the member count, {member_count}")
         })?;
         Ok((member.nodes.into_iter().map(|node| node.url).collect(), member.token))
@@ -204,12 +210,18 @@ impl Devnet {
 
     /// Returns the account of `member`. The ids of added members skip the payee of withdrawals.
     pub fn get_account(&self, member: u16) -> AccountId {
+        if let Some(light_index) = usize::from(member).checked_sub(self.member_count()) {
+            return AccountId::from_light_index(light_index);
+        }
         AccountId(u32::from(member) + u32::from(usize::from(member) >= self.options().member_count))
     }
 
     /// Returns the index of the member with `name`.
     pub fn find_member(&self, name: &str) -> Option<u16> {
-        let account = self.membership().registry.find_account(name)?;
+        if let Some(number) = name.strip_prefix(light::NAME_PREFIX) {
+            return Some(self.0.manifest.light_accounts.get(number.parse::<usize>().ok()?)?.index);
+        }
+        let account = self.membership().registry.find_account(name).filter(|it| !it.is_light())?;
         Some(account.0 as u16 - u16::from(account > self.membership().config.ledger_payee()))
     }
 
@@ -256,9 +268,9 @@ impl Devnet {
             .collect()
     }
 
-    /// Returns the nodes of all members that are not external.
+    /// Returns the nodes of all members that are not external, and of the light accounts.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        let members = (0..self.member_count() as u16).filter(|&member| !self.is_external(member));
+        let members = (0..self.account_count() as u16).filter(|&member| !self.is_external(member));
         members.flat_map(|member| self.list_member_nodes(member)).collect()
     }
 
@@ -267,9 +279,11 @@ impl Devnet {
         self.list_nodes().into_iter().filter(|&node| self.is_local(node)).collect()
     }
 
-    /// Returns the number of nodes of each member.
+    /// Returns the number of nodes of each member and light account.
     pub fn list_replica_counts(&self) -> Vec<u8> {
-        self.0.manifest.members.iter().map(|member| member.nodes.len() as u8).collect()
+        (0..self.account_count() as u16)
+            .map(|index| self.get_member(index).nodes.len() as u8)
+            .collect()
     }
 
     /// Returns the nodes that `targets` name, in order and once each.
@@ -277,7 +291,7 @@ impl Devnet {
         let mut nodes = Vec::new();
         for &target in targets {
             let (Target::Member(member) | Target::Node(NodeId { member, .. })) = target;
-            let last = self.member_count() - 1;
+            let last = self.account_count() - 1;
             ensure!(usize::from(member) <= last, "there is no member {member}; the last is {last}");
             let mut siblings = self.list_member_nodes(member);
             if let Target::Node(node) = target {
@@ -299,7 +313,7 @@ impl Devnet {
 
     /// Returns the files and the pid of `node`.
     pub fn get_process(&self, node: NodeId) -> Process {
-        Process::for_node(self.directory(), node)
+        Process::for_node(self.directory(), self.get_name(node.member), node.replica)
     }
 
     /// Returns a client of `node`.
@@ -325,16 +339,16 @@ impl Devnet {
 
     fn collect_unexpected_exits(&self, manifest: &Manifest) -> Vec<NodeId> {
         let has_exited = |node: &NodeId| {
-            let server =
-                &manifest.members[usize::from(node.member)].nodes[usize::from(node.replica)];
-            server.pid.is_some() && self.get_process(*node).get_pid().is_none()
+            let account = manifest.find_account(node.member.into());
+            account.and_then(|account| account.nodes.get(usize::from(node.replica))?.pid).is_some()
+                && self.get_process(*node).get_pid().is_none()
         };
         let new_exits = self.list_nodes().into_iter().filter(has_exited);
         manifest.unexpected_exits.iter().copied().chain(new_exits).collect()
     }
 
     fn get_member(&self, member: u16) -> &manifest::Member {
-        &self.0.manifest.members[usize::from(member)]
+        self.0.manifest.find_account(member.into()).expect("the member or light account exists")
     }
 
     fn get_server(&self, node: NodeId) -> &manifest::Server {
@@ -358,10 +372,9 @@ impl Devnet {
         if let Some(mirror) = &mut manifest.ledger_mirror {
             mirror.pid = self.get_mirror_process().get_pid();
         }
-        // This handle does not know the members that were added after it was opened.
-        for member in manifest.members.iter_mut().take(self.member_count()) {
+        for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
             for (node, replica) in member.nodes.iter_mut().zip(0..) {
-                node.pid = self.get_process(NodeId::new(member.index, replica)).get_pid();
+                node.pid = Process::for_node(self.directory(), &member.name, replica).get_pid();
             }
         }
         result.and(write_private_json(&self.directory().join(MANIFEST_FILE), &manifest))

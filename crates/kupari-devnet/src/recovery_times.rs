@@ -96,7 +96,7 @@ pub(crate) async fn compute_recovery_times(
             outcomes.find_payment(arrival).map(|index| &history.workload.payments()[index]);
         payment.is_some_and(|payment| payment.offset_us > kill_us && is_missed(payment))
     });
-    let mut sequences_by_payer = vec![Vec::new(); devnet.member_count()];
+    let mut sequences_by_payer = vec![Vec::new(); devnet.account_count()];
     arrivals
         .for_each(|arrival| sequences_by_payer[usize::from(arrival.payer)].push(arrival.sequence));
     let (sequences, payer) =

@@ -20,6 +20,8 @@ const GENERATED_REFERENCE_BYTES: usize = 16;
 const BURST_FACTOR: u64 = 10;
 const BURST_DURATION_US: u64 = 2_000_000;
 const BURST_PERIOD_US: u64 = 20_000_000;
+const PARTNER_COUNT: usize = 8;
+const MEMBER_PARTNER_COUNT: usize = 2;
 const MAX_CHAIN_LEG_COUNT: usize = 6;
 const CHAIN_LEG_INTERVAL_US: u64 = 10_000;
 
@@ -70,6 +72,9 @@ pub enum WorkloadKind {
     Chains,
     /// Uneven, with 140-byte references.
     LongReferences,
+    /// Light accounts send half of the payments, each to its 8 repeat partners, of which 2 are members. Members
+    /// send the others, and half of those to their partners.
+    Partners,
 }
 
 /// The parameters of a generated workload.
@@ -130,6 +135,31 @@ impl Workload {
         let is_long = options.kind == WorkloadKind::LongReferences;
         let byte_count = if is_long { MAX_REFERENCE_BYTES } else { GENERATED_REFERENCE_BYTES };
         Ok(Self { payments, references: References::Generated { byte_count } })
+    }
+
+    /// Gives an uneven workload of `member_count` members the shape of [`WorkloadKind::Partners`]. The indexes of
+    /// the light accounts follow.
+    pub(crate) fn add_partners(&mut self, member_count: usize, light_count: usize, seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
+        let mut draw_partners = |firm: usize| -> [usize; PARTNER_COUNT] {
+            std::array::from_fn(|index| match index < MEMBER_PARTNER_COUNT || light_count == 1 {
+                true => random.random_range(0..member_count),
+                false => member_count + (firm + random.random_range(1..light_count)) % light_count,
+            })
+        };
+        let partners = Vec::from_iter((0..light_count).map(&mut draw_partners));
+        for payment in self.payments.iter_mut().filter(|_| light_count > 0) {
+            let firm = random.random_range(0..light_count);
+            let (payer, payee) = match random.random_range(0..4) {
+                0 => continue,
+                1 => (
+                    partners[firm][random.random_range(0..MEMBER_PARTNER_COUNT)],
+                    member_count + firm,
+                ),
+                _ => (member_count + firm, partners[firm][random.random_range(0..PARTNER_COUNT)]),
+            };
+            (payment.payer, payment.payee) = (payer as u16, payee as u16);
+        }
     }
 
     /// Replaces each member index `i` with `members[i]`.

@@ -5,7 +5,9 @@ use std::num::NonZeroU16;
 use anyhow::{Context, Result};
 use kupari_files::raise_open_file_limit;
 
+use crate::Config;
 use crate::http::count_api_descriptors;
+use crate::light::MAX_CONNECTION_COUNT;
 
 /// For the log, the history, the indexes' runs, archive reads, siblings and the ledger.
 const STORAGE_DESCRIPTOR_COUNT: u64 = 384;
@@ -15,15 +17,19 @@ const DESCRIPTORS_PER_MEMBER: u64 = 5;
 /// For further inbound handshakes, and for connections that wait to become links.
 const SPARE_HANDSHAKE_DESCRIPTOR_COUNT: u64 = 128;
 
-/// Raises the open-file limit, and returns how many of the `configured` API connections it permits.
-pub(crate) fn fit_api_connections(
-    member_count: usize,
-    configured: NonZeroU16,
-) -> Result<NonZeroU16> {
+/// Raises the open-file limit, and returns how many of the configured API connections it permits.
+pub(crate) fn fit_api_connections(config: &Config, member_count: usize) -> Result<NonZeroU16> {
+    let configured = config.api.max_connections;
+    let link_count = match config.is_light_node() {
+        true => 1,
+        false => DESCRIPTORS_PER_MEMBER * member_count as u64,
+    };
+    let light_node_count = config.gateway_listen_address.map_or(0, |_| MAX_CONNECTION_COUNT as u64);
     let count_descriptors = |max_connections| {
         STORAGE_DESCRIPTOR_COUNT
             + SPARE_HANDSHAKE_DESCRIPTOR_COUNT
-            + DESCRIPTORS_PER_MEMBER * member_count as u64
+            + link_count
+            + light_node_count
             + count_api_descriptors(max_connections) as u64
     };
     let required_count = count_descriptors(configured);

@@ -26,6 +26,7 @@ pub use self::view_store::ViewStore;
 pub(crate) use self::view_store::copy_stored_cut;
 pub use self::view_store::read_stored_cut;
 use crate::Setup;
+use crate::light::poll_views;
 
 /// The most uploads in progress of one kind of transaction: the proofs of two blocks.
 const MAX_SUBMISSION_COUNT: usize = 32;
@@ -42,6 +43,8 @@ pub struct LedgerLink {
     input_sender: mpsc::Sender<Input>,
     head_requests: watch::Sender<HeadIndexes>,
     observed_views: watch::Sender<Option<ObservedView>>,
+    /// Makes a light node fetch its view early.
+    view_requests: watch::Sender<()>,
     client: LedgerClient,
     setup: Arc<Setup>,
     submissions: JoinSet<()>,
@@ -72,12 +75,19 @@ impl LedgerLink {
                 .try_send(Input::StoredLedgerHeight { height, age_ms })
                 .expect("the channel is empty");
         }
-        let follower = Follower::new(client.clone(), &setup, observed_views.subscribe());
-        let task = tokio::spawn(follower.run(head_requests.subscribe(), input_sender.clone()));
+        let view_requests = watch::Sender::default();
+        let task = if setup.config.is_light_node() {
+            let requests = view_requests.subscribe();
+            tokio::spawn(poll_views(client.clone(), setup.clone(), requests, input_sender.clone()))
+        } else {
+            let follower = Follower::new(client.clone(), &setup, observed_views.subscribe());
+            tokio::spawn(follower.run(head_requests.subscribe(), input_sender.clone()))
+        };
         Self {
             inputs,
             input_sender,
             head_requests,
+            view_requests,
             observed_views,
             client,
             setup,
@@ -105,6 +115,7 @@ impl LedgerLink {
 
     /// Asks for the ledger's height, unless a query with `nonce` is still running. The core repeats it.
     pub fn query_height(&mut self, nonce: u64) {
+        self.view_requests.send_replace(());
         self.height_queries.retain(|_, query| !query.is_finished());
         if self.height_queries.contains_key(&nonce) {
             return;

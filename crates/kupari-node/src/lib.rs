@@ -7,6 +7,7 @@ mod descriptors;
 pub mod handle;
 pub mod http;
 pub mod ledger_link;
+mod light;
 mod metrics;
 pub mod reports;
 mod runtime;

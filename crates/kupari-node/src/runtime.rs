@@ -2,6 +2,7 @@
 
 mod driver;
 mod entry_fetcher;
+mod light_links;
 mod read_queue;
 mod requeue;
 pub(crate) mod routes;
@@ -22,7 +23,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use self::driver::Driver;
 use self::entry_fetcher::{request_entry, serve_entry_requests};
@@ -31,11 +32,13 @@ use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{ApiConfig, Environment, Volume};
+use crate::setup::UnopenedAccountError;
 use crate::storage::{Identity, LagFlag, LockedDirectory, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, NodeId, Transport, bind_listener};
 use crate::{Config, Setup, http};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
+const SETUP_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
 const LAG_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A core that ran for this long resets the backoff.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
@@ -76,14 +79,23 @@ async fn serve_until_signal(
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
 
-    let setup = Arc::new(Setup::new(config)?);
+    let setup = tokio::select! {
+        setup = wait_for_setup(config) => Arc::new(setup?),
+        _ = terminations.recv() => return Ok(()),
+        _ = interrupts.recv() => return Ok(()),
+    };
     let Setup { config, membership, member, .. } = &*setup;
-    let max_connections =
-        fit_api_connections(membership.registry.account_count(), config.api.max_connections)?;
+    let max_connections = fit_api_connections(config, membership.registry.account_count())?;
     let (route_sender, routes) = watch::channel(setup.load_routes()?);
     let address = config.peer_listen_address;
-    let listener = bind_listener(address)
-        .with_context(|| format!("cannot listen on peer_listen_address {address}"))?;
+    let bind_setting = |name, address| {
+        let listener = bind_listener(address).map(Arc::new);
+        listener.with_context(|| format!("cannot listen on {name} {address}"))
+    };
+    let listener = (!config.is_light_node()).then(|| bind_setting("peer_listen_address", address));
+    let gateway_listener =
+        config.gateway_listen_address.map(|it| bind_setting("gateway_listen_address", it));
+    let (listener, gateway_listener) = (listener.transpose()?, gateway_listener.transpose()?);
     let ledger =
         LedgerClient::new(&config.ledger_url, membership.clone())?.with_keys(setup.keys.clone());
     let (handle, backend) = NodeHandle::new(membership.clone(), *member, config.replica);
@@ -106,13 +118,15 @@ async fn serve_until_signal(
         member = config.member,
         replica = config.replica,
         network_id = %membership.config.network_id(),
-        peer_address = %address,
+        peer_address = listener.as_ref().map(|_| tracing::field::display(address)),
         api_address = %config.api.listen_address,
         "starting"
     );
     let host = Host {
         setup: setup.clone(),
-        listener: listener.into(),
+        listener,
+        gateway_listener,
+        api_runtime: api_runtime.clone(),
         ledger,
         routes,
         handle,
@@ -141,10 +155,31 @@ async fn serve_until_signal(
     Ok(())
 }
 
+/// A light node waits until the ledger answers, and has opened its account.
+async fn wait_for_setup(config: Config) -> Result<Setup> {
+    if !config.is_light_node() {
+        return Setup::new(config);
+    }
+    let mut backoff = SETUP_BACKOFF;
+    loop {
+        let config = config.clone();
+        match spawn_blocking(|| Setup::new(config)).await? {
+            Err(error) if error.is::<UnopenedAccountError>() => {
+                warn!(error = format!("{error:#}"), "waiting for the ledger to open the account");
+                sleep(backoff.take_delay()).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 /// What outlives a run of the core.
 struct Host {
     setup: Arc<Setup>,
-    listener: Arc<TcpListener>,
+    /// A light node has none.
+    listener: Option<Arc<TcpListener>>,
+    gateway_listener: Option<Arc<TcpListener>>,
+    api_runtime: Handle,
     ledger: LedgerClient,
     routes: watch::Receiver<Routes>,
     handle: NodeHandle,
@@ -249,7 +284,9 @@ impl Host {
         let Setup { membership, member, config, keys, .. } = &*self.setup;
         let local = NodeId { member: *member, replica: config.replica };
         let routes = self.routes.borrow_and_update().clone();
-        Transport::start(membership.clone(), local, keys, self.listener.clone(), routes)
+        let listener =
+            self.listener.clone().ok_or(std::io::Error::other("a light node has no peers"))?;
+        Transport::start(membership.clone(), local, keys, listener, routes)
     }
 
     fn start_lag_reporter(&mut self) -> std::io::Result<()> {

@@ -11,7 +11,7 @@ use kupari_files::read_roster_file;
 use kupari_files::{AddressBook, DenyList, Routes, read_json, read_key_file, write_json};
 use kupari_types::LatestMembership;
 use kupari_types::crypto::{SecretKeys, Signer};
-use kupari_types::ledger::ReplicaId;
+use kupari_types::ledger::{LightQuery, ReplicaId};
 use kupari_types::{AccountId, Digest, KeyVersion, Membership};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,11 @@ pub struct Setup {
     /// The number of the member's nodes, including lost ones.
     pub replica_count: usize,
 }
+
+/// A light node's error while the ledger is unreachable, or has not opened its account.
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger does not show an account with the key in {}", .0.display())]
+pub(crate) struct UnopenedAccountError(std::path::PathBuf);
 
 /// What was verified when a node first used its data directory.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +91,9 @@ impl Setup {
         let membership = Membership::from_verified_keys(read_json(&config.genesis_file)?)
             .with_context(|| format!("invalid genesis file {genesis_file}"))?;
         let membership = load_latest_membership(&config, &membership.into())?;
+        if config.is_light_node() {
+            return Self::find_light_account(config, membership);
+        }
         let member = membership
             .registry
             .find_account(name)
@@ -136,6 +144,31 @@ impl Setup {
         self.membership.registry.create_signer(self.member, self.key_version, self.keys.clone())
     }
 
+    /// Asks the ledger for the account that has the node's key.
+    fn find_light_account(config: Config, membership: Arc<Membership>) -> Result<Self> {
+        let keys = Arc::new(read_key_file(&config.key_file)?);
+        let client =
+            LedgerClient::new(&config.ledger_url, membership.clone())?.with_keys(keys.clone());
+        let query = LightQuery::Keys(vec![keys.get_public_key()]);
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+        // The caller may be inside a runtime.
+        let accounts = std::thread::scope(|scope| {
+            let find_accounts =
+                || anyhow::Ok(runtime()?.block_on(client.find_light_accounts(query))?);
+            scope.spawn(find_accounts).join().expect("the call does not panic")
+        });
+        let (name, key_file) = (&config.member, config.key_file.display());
+        let create_context = || UnopenedAccountError(config.key_file.clone());
+        let accounts = accounts.with_context(create_context)?;
+        let (member, record, _) = accounts.first().with_context(create_context)?;
+        ensure!(
+            record.name == *name,
+            "the key in {key_file} is that of {:?}, not {name:?}",
+            record.name
+        );
+        Ok(Self { member: *member, config, membership, keys, key_version: 0, replica_count: 1 })
+    }
+
     /// Returns the member's nodes that are not declared lost.
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
         let replicas = 0..self.replica_count as ReplicaId;
@@ -144,6 +177,9 @@ impl Setup {
 
     /// Reads the address book and `deny_file`. Lost replicas are denied too.
     pub fn load_routes(&self) -> Result<Routes> {
+        if self.config.is_light_node() {
+            return Ok(Routes::default());
+        }
         let membership = load_latest_membership(&self.config, &self.membership)?;
         let addresses = AddressBook::load(&self.config.address_book_file, &membership)?;
         ensure!(

@@ -37,7 +37,7 @@ mod probe;
 mod reader;
 #[cfg(test)]
 mod tests;
-mod tls;
+pub(crate) mod tls;
 mod writer;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};

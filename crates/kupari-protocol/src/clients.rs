@@ -120,6 +120,10 @@ pub(crate) struct Clients {
     revocation_recovery: RevocationRecovery,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
+    /// The cancellations that wait for a light account's chain to make them final.
+    uncertified_cancellations: Vec<Call>,
+    /// Whether an operator has asked a suspended light node to continue without the ids that it lacks.
+    pub is_resume_requested: bool,
     /// Whether a node of the member has yet to return the payments of a discarded log.
     pub is_requeue_pending: bool,
 }
@@ -199,6 +203,7 @@ impl Clients {
     fn is_overloaded(&self, request: &Request) -> bool {
         let call_count = self.gated.len()
             + self.waiting.len()
+            + self.uncertified_cancellations.len()
             + self.cancellations.get_answer_count()
             + self.held_answers.get_answer_count();
         let payment_count = self.payment_count + self.cancellations.row_count;
@@ -230,11 +235,13 @@ impl Clients {
         request: Request,
     ) -> io::Result<()> {
         let (credential, mut request) = split_credential(request);
+        let is_resumption = step.member.is_light()
+            && request == Request::Queue(QueueRequest::Reconcile { payee: step.member });
         let stages = [step.state().recovery(), committed.state.recovery()];
         // Until it has its failed ids back, the member cannot know which tokens it has revoked.
         let is_replicated_token = credential.as_ref().is_some_and(|it| !it.is_configured);
         if !stages.into_iter().flatten().all(|stage| {
-            is_allowed_in_recovery(&request, stage)
+            (is_allowed_in_recovery(&request, stage) || is_resumption && stage == Recovery::Skip)
                 && (stage == Recovery::Skip || !is_replicated_token)
         }) {
             step.respond(origin, Err(create_recovery_error()));
@@ -328,6 +335,7 @@ impl Clients {
                 return Ok(());
             }
             Request::Queue(QueueRequest::Reconcile { payee }) => {
+                self.is_resume_requested |= is_resumption;
                 reconcile_payee(step, batch_builder, payee);
                 Work::Other(request)
             }
@@ -428,7 +436,7 @@ impl Clients {
             ) => is_failing(id),
             _ => false,
         };
-        if needs_commit {
+        if needs_commit && !step.member.is_light() {
             self.wait_at_gate(step, call);
             return Ok(());
         }
@@ -506,6 +514,11 @@ impl Clients {
             Work::Other(Request::Queue(QueueRequest::Cancel { id, .. })) => (id, true),
             _ => return self.answer_or_wait(step, failure_backup, committed, call),
         };
+        if is_cancellation && committed.state.has_uncertified_failure(id) {
+            let wait_until_ms = step.schedule(COMMIT_TIMEOUT_MS);
+            self.uncertified_cancellations.push(Call { wait_until_ms, ..call });
+            return Ok(());
+        }
         let result = get_payment(step, committed, id);
         let result = result.and_then(|result| match result {
             Err(RequestError::NotFound) if is_cancellation => {
@@ -617,6 +630,18 @@ impl Clients {
             self.held_answers.send_answer(step, committed.state, origin, answer);
         }
         self.held_answers.advance(step, committed.state);
+        for call in std::mem::take(&mut self.uncertified_cancellations) {
+            let is_final = !matches!(&call.work, Work::Other(Request::Queue(QueueRequest::Cancel { id, .. }))
+                if committed.state.has_uncertified_failure(id));
+            if is_final && committed.state.recovery().is_none() {
+                self.answer_payment_call(step, failure_backup, committed, call)?;
+            } else if step.poll_deadline(call.wait_until_ms) {
+                let reason = "a certificate of the cancellation, which may still take effect";
+                step.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
+            } else {
+                self.uncertified_cancellations.push(call);
+            }
+        }
         while let Some(oldest) = self.gated.first_entry()
             && step.poll_deadline(oldest.get().1)
         {
@@ -651,7 +676,12 @@ impl Clients {
 
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, step: &mut Step) {
-        let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
+        let calls = self
+            .gated
+            .into_values()
+            .map(|(call, _)| call)
+            .chain(self.waiting)
+            .chain(self.uncertified_cancellations);
         let held_origins =
             self.cancellations.into_origins().chain(self.held_answers.into_origins());
         for origin in calls.map(|call| call.origin).chain(held_origins) {

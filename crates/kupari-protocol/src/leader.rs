@@ -7,6 +7,8 @@
 mod certificates;
 mod dispatch;
 mod jobs;
+mod light;
+mod light_status;
 mod link_reports;
 #[cfg(test)]
 pub(crate) mod rollback_tests;
@@ -38,6 +40,8 @@ use crate::failover::SessionTag;
 use crate::feed::Feed;
 use crate::feed::stalls::FeedStalls;
 use crate::history::HistoryEntry;
+use crate::light::LightRoles;
+use crate::light::gateway::Gateway;
 use crate::message::Bundle;
 use crate::migration::failed_ids::FailedIdImporter;
 use crate::migration::feed_correction::FeedCorrector;
@@ -67,6 +71,9 @@ pub(crate) struct Leader {
     failed_id_importer: FailedIdImporter,
     seals: Seals,
     pub handover: Handover,
+    gateway: Gateway,
+    /// On a light node, these replace every role but `payments`, `clients` and two of `feed`.
+    light: Option<Box<LightRoles>>,
     clients: Clients,
     jobs: JobQueue,
     certificates: CertificateQueue,
@@ -83,7 +90,10 @@ impl Leader {
     ) -> Self {
         let uncommitted_entries = options.uncommitted_entries;
         let mut step = Step::new(options, Gate::new(signer, first_index));
-        report_due_rollback(&mut step);
+        let light = step.member.is_light().then(|| Box::new(LightRoles::new(&step)));
+        if light.is_none() {
+            report_due_rollback(&mut step);
+        }
         migration::upgrade_state(&mut step, uncommitted_entries);
         let member_count = step.membership.registry.account_count();
         Self {
@@ -98,6 +108,8 @@ impl Leader {
             feed: Feed::new(&mut step),
             feed_corrector: FeedCorrector::default(),
             failed_id_importer: FailedIdImporter::default(),
+            gateway: Gateway::new(&step),
+            light,
             clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
             certificates: CertificateQueue::default(),
@@ -109,7 +121,9 @@ impl Leader {
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &Arc<HistoryEntry>) {
         self.step.working.ids.note_indexed(entry);
-        self.feed.receipt_backup.note_history_entry(self.step.now_ms(), entry);
+        if self.light.is_none() {
+            self.feed.receipt_backup.note_history_entry(self.step.now_ms(), entry);
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -185,6 +199,7 @@ impl Leader {
 
     fn handle_cut_change(&mut self, change: CutChange) {
         self.catch_up.head_gossip.handle_cut_change(&change);
+        self.gateway.handle_cut_change(&mut self.step, &change);
         self.feed.inboxes.handle_cut_change(&self.step, change);
     }
 
@@ -270,6 +285,9 @@ impl Leader {
     ) -> io::Result<()> {
         self.step.deadline_ms = u64::MAX;
         self.step.advance_clock();
+        if self.light.is_some() {
+            return self.advance_light_node(replica, committed);
+        }
         finish_failures(&mut self.step, committed.state);
         self.release_actions(replica, committed)?;
         self.clients.advance(&mut self.step, &mut self.payments.failure_backup, committed)?;
@@ -302,6 +320,7 @@ impl Leader {
             self.aggregation.pacemaker.is_overloaded(),
         );
         failure_backup::advance(step, &mut self.payments.failure_backup, committed.state);
+        self.gateway.advance(step, committed)?;
         self.feed.statements.advance(step);
         self.feed.checkpointer.advance(step, committed)?;
         self.feed_corrector.advance(step, committed)?;
@@ -354,6 +373,9 @@ impl Leader {
                 Released::Endorsement { aggregator, root, shares } => {
                     self.aggregation.send_shares(step, aggregator, root, &shares);
                 }
+                Released::Header(signed) if let Some(light) = &mut self.light => {
+                    light.handle_signed(step, &mut self.payments.batch_builder, signed)
+                }
                 Released::Header(signed) => self.payer.handle_signed(
                     step,
                     &mut self.payments.batch_builder,
@@ -363,6 +385,16 @@ impl Leader {
                 Released::Report(report) => step.effects.push(Effect::SubmitTransaction(report)),
                 Released::Answer(call) => {
                     let get_status = |step: &Step| {
+                        if let Some(light) = &self.light {
+                            let (batch_builder, stall) =
+                                (&self.payments.batch_builder, self.settlement_stall.as_ref());
+                            return light_status::get_light_status(
+                                step,
+                                light,
+                                batch_builder,
+                                stall,
+                            );
+                        }
                         status::get_member_status(
                             step,
                             &self.chain,

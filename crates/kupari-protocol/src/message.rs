@@ -22,6 +22,9 @@ use crate::formats::define_tagged_union;
 use crate::formats::limits::MessageLimits;
 pub use crate::formats::limits::{MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES};
 pub use crate::history::totals::Direction;
+pub use crate::light::message::{
+    ChainItem, LightMessage, MAX_UPLOAD_BYTES, Query, QueryReply, Upload,
+};
 pub use crate::payments::message::PaymentsMessage;
 pub use crate::payments::message::failures::*;
 pub use crate::payments::message::funds::*;
@@ -40,7 +43,8 @@ define_tagged_union! {
         Payments(PaymentsMessage),
         Feed(FeedMessage),
         CatchUp(CatchUpMessage),
-        Node(NodeMessage),
+        Light(LightMessage),
+Node(NodeMessage),
     }
 }
 
@@ -58,6 +62,7 @@ impl PeerMessage {
             Self::Payments(message) => message,
             Self::Feed(message) => message,
             Self::CatchUp(message) => message,
+            Self::Light(message) => message,
             Self::Node(message) => message,
         }
     }

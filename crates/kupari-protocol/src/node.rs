@@ -7,6 +7,7 @@ mod forwarder;
 mod height_poller;
 mod history_repair;
 mod ledger;
+mod light;
 mod membership;
 mod partial_history;
 mod read_hint;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 
 use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{Governance, LedgerUpdate, ReplicaId, Transaction};
+use kupari_types::ledger::{Governance, LedgerUpdate, LightView, ReplicaId, Transaction};
 use kupari_types::{AccountId, Digest, Header, MemberSet, Membership, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -36,7 +37,7 @@ use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::Leader;
-use crate::message::{Bundle, NodeMessage, PeerMessage};
+use crate::message::{Bundle, LightMessage, NodeMessage, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage, TaskOutput};
 use crate::state::{Committed, HistorySink, MemberState};
 use crate::step::StepOptions;
@@ -139,6 +140,8 @@ pub struct Node<H> {
     reset_write_count: Option<u64>,
     /// The latest block that this process has fetched, without heads.
     ledger_update: Option<LedgerUpdate>,
+    /// The same on a light node.
+    light_view: Option<Arc<LightView>>,
     ledger_clock: LedgerClock,
     height_poller: HeightPoller,
     ledger_health: LedgerHealth,
@@ -197,6 +200,7 @@ impl<H: HistoryStore> Node<H> {
             write_count: 0,
             reset_write_count: None,
             ledger_update: None,
+            light_view: None,
             ledger_health: LedgerHealth::default(),
             versions: Versions::default(),
             height_poller: HeightPoller::default(),
@@ -278,6 +282,20 @@ impl<H: HistoryStore> Node<H> {
             Input::PeerMessage {
                 message: PeerMessage::Node(NodeMessage::Roster(roster)), ..
             } => self.handle_roster(&roster),
+            Input::PeerMessage { from, message: message @ PeerMessage::Light(_) }
+                if from.is_light() =>
+            {
+                self.leader.iter_mut().for_each(|it| it.handle_peer_message(from, message.clone()))
+            }
+            Input::PeerLink { member, is_connected } if own_id.is_light() => {
+                self.handle_gateway_link(member, is_connected)
+            }
+            Input::LightView(view) => self.handle_light_view(view),
+            Input::ArchiveReply { to, reply } => {
+                if let Some(leader) = &mut self.leader {
+                    leader.send_light_message(to, LightMessage::Reply(reply));
+                }
+            }
             Input::PeerMessage { from, message } => {
                 self.uplink.has_traffic = true;
                 if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(from)) {
@@ -382,9 +400,11 @@ impl<H: HistoryStore> Node<H> {
             self.update_leadership()?;
         }
         self.follow_membership();
-        self.advance_failover();
-        self.update_leadership()?;
-        self.watch_ledger()?;
+        if !self.options.member.is_light() {
+            self.advance_failover();
+            self.update_leadership()?;
+            self.watch_ledger()?;
+        }
         self.take_snapshot_if_due();
         self.feed_stalls.sample_state(&self.committed, self.now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
@@ -409,13 +429,14 @@ impl<H: HistoryStore> Node<H> {
     /// Returns the monotonic time by which [`advance`](Self::advance) must be called again. It may
     /// be in the past.
     pub fn get_deadline_ms(&self) -> u64 {
+        let is_member = !self.options.member.is_light();
         let deadlines = [
             self.replica.get_deadline_ms(),
             self.forwarder.get_deadline_ms(),
             self.witness.get_deadline_ms(),
             self.witness_caller.get_deadline_ms(),
-            self.uplink.get_deadline_ms(),
-            self.height_poller.get_deadline_ms(),
+            if is_member { self.uplink.get_deadline_ms() } else { u64::MAX },
+            if is_member { self.height_poller.get_deadline_ms() } else { u64::MAX },
             if self.can_watch() { self.watcher.get_deadline_ms() } else { u64::MAX },
             (self
                 .leader
@@ -635,6 +656,7 @@ impl<H: HistoryStore> Node<H> {
             leader.handle_ledger_update(update, &self.ledger_clock);
         }
         self.uplink.connected.iter().for_each(|&member| leader.handle_peer_link(member, true));
+        self.light_view.iter().for_each(|view| leader.handle_light_view(view));
         Ok(())
     }
 

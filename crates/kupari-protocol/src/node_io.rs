@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_replication::Write;
 use kupari_types::AccountId;
+use kupari_types::ledger::LightView;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{FormatVersion, TimeAnswer};
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
@@ -15,7 +16,8 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList
 use crate::WitnessTable;
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
-use crate::message::{PeerMessage, WitnessMessage};
+use crate::light::archive::ArchiveTask;
+use crate::message::{PeerMessage, QueryReply, WitnessMessage};
 use crate::watcher::LedgerLinkEvent;
 pub use task::{Task, TaskResult};
 pub(crate) use task::{TaskInput, TaskOutput};
@@ -44,6 +46,10 @@ pub enum Input {
     Request { id: RequestId, request: Request },
     /// A ledger block that this process fetched, and whose signature it verified.
     LedgerUpdate(LedgerUpdate),
+    /// The verified view of the light account that this node serves.
+    LightView(Arc<LightView>),
+    /// The result of an [`Effect::Archive`], for the member `to`.
+    ArchiveReply { to: AccountId, reply: QueryReply },
     /// The result of a call to the ledger. It affects only the status.
     LedgerLink(LedgerLinkEvent),
     /// The verified answer to an [`Effect::QueryLedgerHeight`].
@@ -68,7 +74,7 @@ pub enum Input {
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum Effect {
-    /// Sends a message to the leader of another member.
+    /// Sends a message to the leader of another member, or to a light node that is connected.
     SendPeer { to: AccountId, message: PeerMessage },
     /// Sends a message to the leader of every other member.
     Broadcast(PeerMessage),
@@ -95,6 +101,10 @@ pub enum Effect {
     ProbeSibling(ReplicaId),
     /// Atomically replaces the stored table. No other follows before [`Input::WitnessTableStored`].
     StoreWitnessTable(WitnessTable),
+    /// Runs the task on this node's archive, after all earlier ones, or drops it.
+    Archive(ArchiveTask),
+    /// Closes a light node's link, and opens one to another gateway.
+    ChangeGateway,
     /// Runs the task on any thread. Each result must come back as [`Input::TaskCompleted`], in any order.
     RunTask(Task),
     /// Asks the ledger for settlements. The node repeats this until it gets [`Input::Settlements`].

@@ -25,7 +25,10 @@ impl Payments {
         let failure_log = step.state().get_failure_log(step.member);
         Self {
             batch_builder: BatchBuilder::new(step.state()),
-            failure_backup: FailureBackup::new(&step.membership, failure_log),
+            failure_backup: match step.member.is_light() {
+                true => FailureBackup::for_light_account(&step.membership),
+                false => FailureBackup::new(&step.membership, failure_log),
+            },
         }
     }
 }

@@ -26,6 +26,7 @@ use crate::access::state::AccessState;
 use crate::chain::state::ChainState;
 use crate::feed::state::FeedState;
 use crate::history::HistoryStore;
+use crate::light::state::LightState;
 use crate::payments::state::PaymentsState;
 
 /// The state of one member. It changes only by records, so it is the same on all of its nodes.
@@ -38,14 +39,17 @@ pub struct MemberState {
     pub(crate) payments: PaymentsState,
     pub(crate) feed: FeedState,
     pub(crate) access: AccessState,
+    pub(crate) light: LightState,
 }
 
 impl MemberState {
     /// Returns the state before any record. It has the accounts up to the member's own, whichever later
     /// ones `membership` has, so that it is the same on each of the member's nodes.
     pub(crate) fn new(membership: &Membership, member: AccountId) -> Self {
-        let admitted_count =
-            member.index().saturating_sub(membership.config.ledger_payee().index());
+        let admitted_count = match member.is_light() {
+            true => 0,
+            false => member.index().saturating_sub(membership.config.ledger_payee().index()),
+        };
         let mut state = Self::from_genesis(&membership.to_genesis(), member);
         state.add_accounts(
             &membership.roster().admitted()[..admitted_count],
@@ -76,6 +80,7 @@ impl MemberState {
             payments: PaymentsState::default(),
             feed: FeedState::new(membership),
             access: AccessState::default(),
+            light: LightState::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! What every role of the leader uses in a step: the time, the peers, and the gate to the log.
 
+pub(crate) mod cipher;
 mod context;
 pub(crate) mod gate;
 pub(crate) mod interval_clock;

@@ -44,6 +44,8 @@ pub struct Tuning {
     pub details_timeout_ms: u64,
     /// The number of successors that get each receipt of a disconnected payee.
     pub receipt_backup_count: usize,
+    /// Whether light nodes may connect to this node.
+    pub is_gateway: bool,
     /// How long a member that sent invalid data is ignored. Longer than an aggregator's turn, so
     /// that a Byzantine member can waste its time only once.
     pub ban_ms: u64,
@@ -71,6 +73,7 @@ impl Default for Tuning {
             finish_delay_ms: 2_000,
             details_timeout_ms: 60_000,
             receipt_backup_count: 3,
+            is_gateway: false,
             ban_ms: 60_000,
             newest_format_version: NEWEST_FORMAT_VERSION,
         }

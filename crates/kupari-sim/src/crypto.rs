@@ -154,6 +154,11 @@ impl RecordingSigner {
 }
 
 impl Signer for RecordingSigner {
+    fn compute_shared_secret(&self, _remote: &PublicKey) -> [u8; 32] {
+        // No simulated attacker decrypts anything.
+        [0; 32]
+    }
+
     fn derive_secret(&self) -> Digest {
         Digest(encode_tag(u64::from(self.key_version) << 32 | u64::from(self.member.0)))
     }

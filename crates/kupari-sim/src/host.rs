@@ -377,6 +377,7 @@ impl Simulation {
                 let delay_ms = self.rng.random_range(0..=max_delay_ms);
                 self.queue.schedule(delay_ms, Event::Deliver(id, input));
             }
+            Effect::Archive(_) | Effect::ChangeGateway => {}
             Effect::ProbeSibling(replica) => self.probe_sibling(id, replica),
             Effect::SetStandby(is_standby) => {
                 process.is_standby = is_standby;

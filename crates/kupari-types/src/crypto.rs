@@ -67,6 +67,8 @@ pub trait Signer: Send + Sync {
     fn sign(&self, message: &Digest) -> Signature;
     /// Returns the BLS signature of `message`.
     fn endorse(&self, message: &Digest) -> Endorsement;
+    /// Returns the secret that this key shares with `remote`, which must be a valid key.
+    fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32];
     /// Returns a value that only the key's holder can compute, and that survives a loss of its data
     /// and a replacement of the key.
     fn derive_secret(&self) -> Digest {
@@ -163,15 +165,6 @@ impl SecretKeys {
         [PRIVATE_KEY_PREFIX, &self.signing_key.to_bytes()].concat()
     }
 
-    /// Returns the X25519 secret of this Ed25519 key and `remote`, which must be a member's key.
-    pub fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
-        // The scalar of an Ed25519 key is the first half of this hash (RFC 8032, section 5.1.5).
-        let hash = Sha512::digest(self.signing_key.to_bytes());
-        let point =
-            CompressedEdwardsY(remote.0).decompress().expect("a committee has only valid keys");
-        point.to_montgomery().mul_clamped(std::array::from_fn(|index| hash[index])).0
-    }
-
     /// Returns the genesis record of the member that owns these keys.
     pub fn create_member_record(&self, name: String, deposit: u64, bond: u64) -> MemberRecord {
         let endorsement_key = EndorsementKey(self.endorsement_key.sk_to_pk().compress());
@@ -188,6 +181,15 @@ impl SecretKeys {
 }
 
 impl Signer for SecretKeys {
+    /// This is X25519 on the two Ed25519 keys.
+    fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
+        // The scalar of an Ed25519 key is the first half of this hash (RFC 8032, section 5.1.5).
+        let hash = Sha512::digest(self.signing_key.to_bytes());
+        let point =
+            CompressedEdwardsY(remote.0).decompress().expect("a committee has only valid keys");
+        point.to_montgomery().mul_clamped(std::array::from_fn(|index| hash[index])).0
+    }
+
     fn sign(&self, message: &Digest) -> Signature {
         Signature(self.signing_key.sign(&message.0).to_bytes())
     }

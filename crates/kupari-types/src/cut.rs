@@ -348,6 +348,16 @@ impl Cut {
         true
     }
 
+    /// Raises the total of `payer` for `payee` to at least `total`, without a head. Only a light node's cut has
+    /// such totals, and only for its own account as the payee.
+    pub fn raise_total(&mut self, payer: AccountId, payee: AccountId, total: u64) {
+        let totals = &mut self.chains[payer].summary.totals;
+        if let Some(amount) = total.checked_sub(totals.get(payee)) {
+            *totals = totals.with_changes(vec![(payee, total)]).into_sparse().into();
+            self.inflows[payee] += u128::from(amount);
+        }
+    }
+
     /// Returns whether every total of `entry` is at least this cut's. For a later certified head
     /// this fails only if more than f members cheated.
     pub fn is_monotonic(&self, entry: &CutEntry) -> bool {

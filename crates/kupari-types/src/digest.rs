@@ -72,6 +72,8 @@ pub enum Domain {
     LedgerLightView = 103,
     LedgerLightList = 104,
     CheckpointUpload = 105,
+    PairSecret = 110,
+    UploadSignature = 111,
 }
 
 /// A SHA-256 output.

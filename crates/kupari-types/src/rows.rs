@@ -125,6 +125,11 @@ impl PaymentList {
         self.iter_range(0..self.as_legacy().map_or(self.rows.len(), |list| list.iter().len()))
     }
 
+    /// Returns whether a row pays a light account. Those have the highest ids.
+    pub fn has_light_payee(&self) -> bool {
+        self.rows.last().is_some_and(|row| row.payee.is_light())
+    }
+
     /// Iterates over the rows of `payee`.
     pub fn iter_payee(&self, payee: AccountId) -> impl Iterator<Item = Row> + '_ {
         self.iter_range(match self.as_legacy() {

@@ -2,6 +2,7 @@
 //!
 //! `run` is synchronous. An asynchronous command puts `#[tokio::main]` on its `run`.
 
+mod account;
 mod approve;
 mod audit;
 mod backup;
@@ -96,9 +97,12 @@ pub enum Command {
     /// Leave the network, vote on its members, or manage the owner key.
     #[command(subcommand)]
     Member(member::Args),
+    /// Open a light account, which pays and is paid through one small node.
+    #[command(subcommand)]
+    Account(account::Args),
     /// Export, verify or import the receipt of a payment.
     Receipt(receipt::Args),
-    /// Run one of a member's nodes.
+    /// Run one of a member's nodes, or the node of a light account.
     #[command(subcommand)]
     Node(node::Args),
     /// Run or restore the ledger, credit a wallet, or list the accounts.
@@ -131,6 +135,7 @@ impl Command {
     /// Runs the command to completion.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Account(args) => account::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Devnet(args) => devnet::run(args),
             Self::Bench(args) => bench::run(args),

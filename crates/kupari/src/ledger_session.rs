@@ -18,7 +18,7 @@ use kupari_protocol::MemberState;
 use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::TransferIdQuery;
-use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction, TransferKind};
+use kupari_types::ledger::{LedgerSigned, LedgerView, LightView, Transaction, TransferKind};
 use kupari_types::{AccountId, Digest, Membership};
 use tokio_util::sync::CancellationToken;
 
@@ -116,6 +116,10 @@ impl<'a> LedgerSession<'a> {
         account: AccountId,
     ) -> Result<kupari_types::ledger::OwnerStatus> {
         self.call_ledger(async || self.client.get_owner_status(account).await).await
+    }
+
+    pub async fn get_light_view(&self, account: AccountId) -> Result<LightView> {
+        self.call_ledger(async || self.client.fetch_light_view(account, rand::random()).await).await
     }
 
     /// Returns the membership of the latest view, and `state` with all of its accounts.

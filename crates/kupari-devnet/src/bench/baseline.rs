@@ -26,7 +26,7 @@ pub(super) async fn create_session(
     options: &BenchOptions,
 ) -> anyhow::Result<(Session, Vec<(u16, Option<String>)>)> {
     devnet.check_all_tokens()?;
-    let accounts = devnet.ledger().get_accounts().await.context("the devnet must be up")?;
+    let accounts = devnet.get_accounts().await.context("the devnet must be up")?;
     let routers = create_routers(devnet);
     let positions = routers.iter().zip(0..).map(|(router, member)| async move {
         let nodes = devnet.list_member_nodes(member);
@@ -88,11 +88,15 @@ fn generate_workload(
     let is_active = |&member: &u16| {
         accounts.data[usize::from(member)].status == Status::Active && !devnet.is_external(member)
     };
-    let members: Vec<u16> = (0..devnet.member_count() as u16).filter(is_active).collect();
+    let members: Vec<u16> = (0..devnet.account_count() as u16).filter(is_active).collect();
     let smallest_balance = members.iter().filter_map(|&member| balances[usize::from(member)]).min();
     let max_amount = smallest_balance.filter(|_| options.kind == WorkloadKind::Chains);
     let max_amount = max_amount.and_then(|amount| amount.try_into().ok()).unwrap_or(u64::MAX);
-    let mut workload = Workload::generate(options, members.len(), max_amount)?;
+    let is_light = |index: &&u16| devnet.get_light_indexes().contains(index);
+    let partner_count =
+        members.iter().filter(is_light).filter(|_| options.kind == WorkloadKind::Partners).count();
+    let mut workload = Workload::generate(options, members.len() - partner_count, max_amount)?;
+    workload.add_partners(members.len() - partner_count, partner_count, options.seed);
     workload.map_members(&members);
     Ok(workload)
 }

@@ -78,12 +78,14 @@ pub(super) async fn record_final_state(
     record_statuses(session, unfinished.into_iter().take(SAMPLE_COUNT).collect(), false).await;
     join_all(responsive_members.iter().map(|&member| record_balance(session, member))).await;
     if should_settle {
-        settle_payments(session, &responsive_members).await;
+        let settlers =
+            responsive_members.iter().filter(|it| !session.devnet.get_light_indexes().contains(it));
+        settle_payments(session, &Vec::from_iter(settlers.copied())).await;
     }
     let payment_count = session.get_payment_count();
     let sample = (0..payment_count).step_by(payment_count.div_ceil(SAMPLE_COUNT).max(1));
     record_statuses(session, sample.collect(), false).await;
-    if let Ok(accounts) = session.devnet.ledger().get_accounts().await {
+    if let Ok(accounts) = session.devnet.get_accounts().await {
         session.lock_history().final_accounts = accounts;
     }
     Ok(())
@@ -96,7 +98,7 @@ pub(super) async fn record_final_state(
 async fn record_availability(session: &Session) -> anyhow::Result<Vec<u16>> {
     let devnet = &session.devnet;
     let is_partitioned = !devnet.read_partition()?.is_empty();
-    let members = (0..devnet.member_count() as u16).filter(|&member| !devnet.is_external(member));
+    let members = (0..devnet.account_count() as u16).filter(|&member| !devnet.is_external(member));
     let states = join_all(members.map(|member| async move {
         (member, devnet.probe_nodes(&devnet.list_member_nodes(member)).await)
     }));
@@ -109,7 +111,9 @@ async fn record_availability(session: &Session) -> anyhow::Result<Vec<u16>> {
             impaired.push(member);
         }
     }
-    let has_quorum = available.len() >= devnet.membership().committee.quorum_size();
+    let is_member = |index: &&u16| !devnet.get_light_indexes().contains(index);
+    let has_quorum =
+        available.iter().filter(is_member).count() >= devnet.membership().committee.quorum_size();
     for (history, member) in session.lock_history().members.iter_mut().zip(0..) {
         history.is_available = has_quorum && available.contains(&member);
     }
@@ -153,8 +157,8 @@ async fn record_statuses(session: &Session, mut indexes: Vec<usize>, should_canc
 
 /// Has one of `members` settle, and waits until the ledger agrees with the clients or is overdue.
 async fn settle_payments(session: &Session, members: &[u16]) {
-    let ledger = session.devnet.ledger();
-    let (Ok(mut accounts), false) = (ledger.get_accounts().await, members.is_empty()) else {
+    let devnet = &session.devnet;
+    let (Ok(mut accounts), false) = (devnet.get_accounts().await, members.is_empty()) else {
         return tracing::warn!("settlement is not checked: the ledger or every member is down");
     };
     let expected_balances: Vec<_> = {
@@ -189,7 +193,7 @@ async fn settle_payments(session: &Session, members: &[u16]) {
                 accounts.height + parameters.challenge_window_blocks + SETTLEMENT_RETRY_BLOCKS;
         }
         sleep(block_interval.min(Duration::from_millis(250))).await;
-        accounts = ledger.get_accounts().await.unwrap_or(accounts);
+        accounts = devnet.get_accounts().await.unwrap_or(accounts);
     }
     let mut history = session.lock_history();
     history.has_ledger_stalled = start.elapsed() >= timeout && accounts.height < due_height;

@@ -160,7 +160,7 @@ impl Sampler {
             memory_bytes += if process.pid() == get_own_pid() { 0 } else { process.memory() };
         }
         self.resources.peak_memory_bytes = self.resources.peak_memory_bytes.max(memory_bytes);
-        let mut is_online = vec![false; devnet.member_count()];
+        let mut is_online = vec![false; devnet.account_count()];
         // An outage on another host excuses no payment: it cannot be told from an overload.
         for node in devnet.list_nodes().into_iter().filter(|&node| !devnet.is_local(node)) {
             is_online[usize::from(node.member)] = true;

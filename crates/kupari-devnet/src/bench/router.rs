@@ -34,7 +34,7 @@ pub(super) struct Router {
 
 /// Returns a router for each member of `devnet`.
 pub(super) fn create_routers(devnet: &Devnet) -> Vec<Router> {
-    (0..devnet.member_count() as u16).map(|member| Router::new(devnet, member)).collect()
+    (0..devnet.account_count() as u16).map(|member| Router::new(devnet, member)).collect()
 }
 
 impl Router {

@@ -41,7 +41,7 @@ impl Session {
         workload: Arc<Workload>,
         ids: IdScheme,
     ) -> Self {
-        let counts = workload.count_payments(devnet.member_count());
+        let counts = workload.count_payments(devnet.account_count());
         let members = (0..).zip(counts).map(|(member, counts)| MemberHistory {
             is_external: devnet.is_external(member),
             ..MemberHistory::with_capacity(counts)

@@ -99,6 +99,7 @@ impl Devnet {
     /// Starts every process that is down, and waits until these answer.
     pub async fn start_missing_processes(&self) -> anyhow::Result<()> {
         self.start_ledger_processes().await?;
+        self.open_light_accounts().await?;
         let mut nodes = self.list_nodes();
         nodes.retain(|&node| self.is_known_down(node));
         self.update(|_| self.start_processes(&self.list_processes(&nodes)?))?;
@@ -124,7 +125,7 @@ impl Devnet {
     /// Includes the nodes of external members, which a test may have started.
     pub(crate) fn list_all_processes(&self) -> Vec<Process> {
         let nodes =
-            (0..self.member_count() as u16).flat_map(|member| self.list_member_nodes(member));
+            (0..self.account_count() as u16).flat_map(|member| self.list_member_nodes(member));
         nodes
             .map(|node| self.get_process(node))
             .chain([self.get_ledger_process(), self.get_mirror_process()])

@@ -19,9 +19,11 @@ use kupari_files::{
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
 use kupari_types::crypto::SecretKeys;
+use kupari_types::ledger::{LightRecord, get_min_light_bond};
 use kupari_types::{Genesis, Membership};
 use serde::Serialize;
 
+use super::light::{APPLICATIONS_FILE, NAME_PREFIX};
 use super::manifest::{MANIFEST_FILE, Manifest, Member, Server};
 use super::process::DATA_DIRECTORY;
 use super::{DENY_FILE, DevnetOptions, Layout, Process, ports};
@@ -36,6 +38,8 @@ pub(super) const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
 pub(super) const ENTRIES: [&str; 5] =
     [GENESIS_FILE, ADDRESS_BOOK_FILE, MANIFEST_FILE, "ledger", "ledger-mirror"];
 const LOOPBACK_HOST: &str = "127.0.0.1";
+/// The gateways in a light node's configuration.
+const MAX_GATEWAY_COUNT: usize = 32;
 const BOND: u64 = 100_000_000;
 /// Key generation waits for a disk sync per key, so more threads than cores help.
 const THREAD_COUNT: usize = 32;
@@ -43,7 +47,13 @@ const THREAD_COUNT: usize = 32;
 /// Writes every file of a devnet under the canonical `root`. The clients' manifest comes last.
 pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Result<()> {
     let (ports, member_ports) = assign_ports(root, options)?;
-    let creator = Creator { root, options };
+    let light_ports = member_ports.last().map_or(0, |ports| ports.end)..ports.end - 1;
+    let creator = Creator {
+        root,
+        options,
+        gateway_ports: (options.light_account_count > 0)
+            .then_some((ports.start + 1, light_ports.start)),
+    };
     let mirror_directory = options.resolve_directory(root, options.get_mirror_host());
     let (mirror, mirror_address) = create_mirror(&mirror_directory, options, ports.end - 1)?;
     let ledger = creator.create_ledger(ports.start, mirror_address)?;
@@ -64,7 +74,14 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
     let membership = Membership::from_verified_keys(genesis)?;
     members.iter().try_for_each(|member| creator.write_stamps(member, &membership))?;
 
+    let gateways = creator.list_gateways(&members)?;
+    let light_ports = light_ports.start + gateways.len() as u16..light_ports.end;
+    let light_accounts =
+        creator.create_light_accounts(light_ports, &membership, &ledger.url, &gateways)?;
+
     let manifest = Manifest {
+        light_accounts,
+        gateways,
         ledger,
         ledger_mirror: Some(mirror),
         members,
@@ -106,13 +123,17 @@ pub(super) fn create_added_member(
         &directory,
         2 * usize::from(options.get_replica_count(index.into())),
     )?;
-    let (member, registration) =
-        Creator { root, options }.create_member(index, ports.clone(), ledger_url)?;
+    let (member, registration) = Creator { root, options, gateway_ports: None }.create_member(
+        index,
+        ports.clone(),
+        ledger_url,
+    )?;
     Ok((Member { added_ports: Some(ports), ..member }, registration))
 }
 
 /// Returns all ports, and those of each member. The ledger has the first. Then each node has an
-/// API port and a peer port. The mirror has the last.
+/// API port and a peer port. With light accounts, each node then has a gateway port, and each account an API
+/// port. The mirror has the last.
 fn assign_ports(
     root: &Path,
     options: &DevnetOptions,
@@ -121,7 +142,11 @@ fn assign_ports(
     for member in 0..options.member_count {
         offsets.push(offsets[member] + 2 * u16::from(options.get_replica_count(member)));
     }
-    let port_count = offsets[options.member_count] + 1;
+    let light_port_count = match options.light_account_count as u16 {
+        0 => 0,
+        count => count + offsets[options.member_count] / 2,
+    };
+    let port_count = offsets[options.member_count] + light_port_count + 1;
     let ports = match options.layout {
         None => ports::allocate_ports(root, port_count.into())?,
         Some(Layout { first_port, .. }) => {
@@ -180,6 +205,8 @@ fn create_server(
 struct Creator<'a> {
     root: &'a Path,
     options: &'a DevnetOptions,
+    /// With light accounts, the API port and the gateway port of the first node.
+    gateway_ports: Option<(u16, u16)>,
 }
 
 impl Creator<'_> {
@@ -222,22 +249,79 @@ impl Creator<'_> {
         ledger_url: &str,
     ) -> anyhow::Result<(Vec<Member>, Vec<Registration>)> {
         let members: Vec<(u16, Range<u16>)> = (0..).zip(member_ports).collect();
-        let create_chunk = |chunk: &[(u16, Range<u16>)]| -> Vec<_> {
-            chunk
+        let results = map_in_parallel(&members, |(index, ports)| {
+            self.create_member(*index, ports.clone(), ledger_url)
+        });
+        results.into_iter().collect()
+    }
+
+    fn find_gateway_port(&self, api_port: u16) -> Option<u16> {
+        let (first_api_port, first_gateway_port) = self.gateway_ports?;
+        Some(first_gateway_port + (api_port - first_api_port) / 2)
+    }
+
+    fn list_gateways(&self, members: &[Member]) -> anyhow::Result<Vec<Address>> {
+        let Some((_, first_port)) = self.gateway_ports else { return Ok(Vec::new()) };
+        let nodes = members.iter().flat_map(|member| &member.nodes).zip(first_port..);
+        nodes.map(|(node, port)| format_address(node.host.as_deref(), port).parse()).collect()
+    }
+
+    /// Also writes their applications, for the ledger's host.
+    fn create_light_accounts(
+        &self,
+        ports: Range<u16>,
+        membership: &Membership,
+        ledger_url: &str,
+        gateways: &[Address],
+    ) -> anyhow::Result<Vec<Member>> {
+        let create_account = |&(number, port): &(u16, u16)| {
+            let (name, index) =
+                (format!("{NAME_PREFIX}{number}"), self.options.member_count as u16 + number);
+            let (root, host) = (
+                self.options.refer_to_root(self.root, "../.."),
+                self.options.find_host(NodeId::new(index, 0)),
+            );
+            let (key_file, (token, token_record)) =
+                (format!("{name}/node.key"), create_token("devnet", Scope::Admin));
+            let rotated = gateways
                 .iter()
-                .map(|member_ports| {
-                    self.create_member(member_ports.0, member_ports.1.clone(), ledger_url)
-                })
-                .collect()
+                .cycle()
+                .skip(usize::from(number) * MAX_GATEWAY_COUNT % gateways.len());
+            let gateways = rotated.take(gateways.len().min(MAX_GATEWAY_COUNT)).cloned().collect();
+            let mut config =
+                kupari_node::Config::for_light_node(name.clone(), ledger_url.to_owned(), gateways);
+            (config.genesis_file, config.key_file) =
+                (root.join(GENESIS_FILE), root.join(&key_file));
+            (config.api.listen_address, config.api.allow_plaintext) =
+                (get_listen_address(host, port), host.is_some());
+            config.api.tokens.push(token_record);
+            let directory = self.options.resolve_directory(self.root, host);
+            let locate_process = |directory: &Path| Process::for_node(directory, &name, 0);
+            let nodes =
+                vec![create_server(&directory, self.options, locate_process, host, port, &config)?];
+            let keys = self.create_shared_key(&nodes, &key_file)?;
+            let owner_keys = self.create_shared_key(&nodes, &format!("{name}/owner.key"))?;
+            let record = LightRecord {
+                name: name.clone(),
+                signing_key: keys.get_public_key(),
+                owner_key: owner_keys.get_public_key(),
+                deposit_minor: self.options.get_deposit(index),
+                bond_minor: get_min_light_bond(membership.config.genesis()),
+            };
+            let key_file = self.options.refer_to_root(self.root, "").join(key_file);
+            let account = Member { index, name, token, key_file, nodes, added_ports: None };
+            self.write_stamps(&account, membership)?;
+            anyhow::Ok((account, record.sign(membership, &keys, &owner_keys)))
         };
-        std::thread::scope(|scope| {
-            let chunks = members.chunks(members.len().div_ceil(THREAD_COUNT));
-            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| create_chunk(chunk))).collect();
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("the thread does not panic"))
-                .collect()
-        })
+        let results = map_in_parallel(&Vec::from_iter((0..).zip(ports)), create_account);
+        let (accounts, applications): (Vec<_>, Vec<_>) =
+            results.into_iter().collect::<anyhow::Result<_>>()?;
+        if !applications.is_empty() {
+            let directory =
+                self.options.resolve_directory(self.root, self.options.get_ledger_host());
+            write_json(&directory.join(APPLICATIONS_FILE), &applications)?;
+        }
+        Ok(accounts)
     }
 
     fn create_member(
@@ -262,6 +346,10 @@ impl Creator<'_> {
                 key_file: root.join(&key_file),
                 data_directory: DATA_DIRECTORY.into(),
                 peer_listen_address: get_listen_address(host, peer_port),
+                gateway_listen_address: self
+                    .find_gateway_port(api_port)
+                    .map(|port| get_listen_address(host, port)),
+                gateways: Vec::new(),
                 ledger_url: ledger_url.to_owned(),
                 lost_replicas: Vec::new(),
                 deny_file: Some(DENY_FILE.into()),
@@ -279,7 +367,7 @@ impl Creator<'_> {
                     ..ApiConfig::default()
                 },
             };
-            let locate_process = |directory: &Path| Process::for_node(directory, node);
+            let locate_process = |directory: &Path| Process::for_node(directory, &name, replica);
             let directory = self.options.resolve_directory(self.root, host);
             nodes.push(create_server(
                 &directory,
@@ -320,6 +408,16 @@ impl Creator<'_> {
     fn get_directory(&self, server: &Server) -> PathBuf {
         self.options.resolve_directory(self.root, server.host.as_deref())
     }
+}
+
+fn map_in_parallel<T: Sync, U: Send>(items: &[T], map_item: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    std::thread::scope(|scope| {
+        let chunks = items.chunks(items.len().div_ceil(THREAD_COUNT).max(1));
+        let threads = Vec::from_iter(
+            chunks.map(|chunk| scope.spawn(|| Vec::from_iter(chunk.iter().map(&map_item)))),
+        );
+        threads.into_iter().flat_map(|thread| thread.join().expect("it does not panic")).collect()
+    })
 }
 
 /// Creates `directory` and its parents for this user only, because a manifest holds API tokens.

@@ -19,6 +19,11 @@ pub(super) struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_mirror: Option<Server>,
     pub members: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub light_accounts: Vec<Member>,
+    /// The addresses that light nodes dial.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<kupari_files::Address>,
     pub genesis_file: PathBuf,
     /// The sides of the current partition.
     pub partition: Vec<Vec<Target>>,
@@ -75,7 +80,7 @@ impl Manifest {
         let mut paths = vec![&mut manifest.genesis_file];
         paths.extend(manifest.ledger.list_paths());
         paths.extend(manifest.ledger_mirror.iter_mut().flat_map(Server::list_paths));
-        for member in &mut manifest.members {
+        for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
             paths.push(&mut member.key_file);
             paths.extend(member.nodes.iter_mut().flat_map(Server::list_paths));
         }
@@ -85,10 +90,15 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Returns the member or light account with `index`.
+    pub fn find_account(&self, index: usize) -> Option<&Member> {
+        self.members.get(index).or_else(|| self.light_accounts.get(index - self.members.len()))
+    }
+
     /// Returns the manifest of `host`, without the tokens of members that have no node there.
     pub fn restrict_to_host(&self, host: &str) -> Self {
         let mut manifest = Self { local_host: Some(host.to_owned()), ..self.clone() };
-        for member in &mut manifest.members {
+        for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
             if member.nodes.iter().all(|node| node.host != manifest.local_host) {
                 member.token.clear();
             }

@@ -55,6 +55,7 @@ impl Devnet {
         add_addresses(&root.join(ADDRESS_BOOK_FILE), &name, &addresses)?;
         self.update(|manifest| {
             manifest.members.push(member);
+            manifest.light_accounts.iter_mut().for_each(|account| account.index += 1);
             Ok(())
         })?;
         let devnet = self.reopen()?;

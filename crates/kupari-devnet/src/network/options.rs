@@ -11,11 +11,17 @@ use serde::{Deserialize, Serialize};
 use super::Layout;
 use crate::NodeId;
 
+/// Each has a port, and a machine has about this many below the ephemeral ones.
+const MAX_LIGHT_ACCOUNT_COUNT: usize = 20_000;
+
 /// What defines a devnet. None of it can change later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevnetOptions {
     /// The number of members.
     pub member_count: usize,
+    /// The number of light accounts. Unless it is 0, every member's node is a gateway.
+    #[serde(default)]
+    pub light_account_count: usize,
     /// The number of nodes per member. With `None`, even members have 3 and odd members 2.
     pub replica_count: Option<u8>,
     /// The unit of every amount.
@@ -46,6 +52,7 @@ impl DevnetOptions {
     pub fn new(member_count: usize) -> Self {
         Self {
             member_count,
+            light_account_count: 0,
             replica_count: None,
             currency: Currency::DEFAULT,
             // Enough for hours of any generated workload at 100,000 payments/s.
@@ -128,6 +135,11 @@ impl DevnetOptions {
         ensure!(
             (1..=MAX_REPLICA_COUNT).contains(&replica_count.into()),
             "the replica count is {replica_count}, but must be 1 to {MAX_REPLICA_COUNT}"
+        );
+        ensure!(
+            self.light_account_count <= MAX_LIGHT_ACCOUNT_COUNT,
+            "the light account count is {}, but must be at most {MAX_LIGHT_ACCOUNT_COUNT}",
+            self.light_account_count
         );
         self.layout.iter().try_for_each(|layout| layout.validate(replica_count))?;
         self.compute_parameters().map(drop)

@@ -23,6 +23,10 @@ impl Devnet {
             "the devnet has several hosts; partition the network between them instead"
         );
         let side_indexes = self.resolve_sides(sides)?;
+        ensure!(
+            side_indexes.keys().all(|node| usize::from(node.member) < self.member_count()),
+            "a light account cannot be on a side; pause its node instead"
+        );
         let rules: Vec<_> =
             (0..sides.len().max(2)).map(|side| self.create_rules(&side_indexes, side)).collect();
         self.update(|manifest| {

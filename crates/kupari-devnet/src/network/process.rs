@@ -14,7 +14,6 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::lock_file;
-use crate::NodeId;
 
 const CONFIG_FILE: &str = "config.toml";
 pub(super) const DATA_DIRECTORY: &str = "data";
@@ -48,8 +47,8 @@ impl Process {
         Self { command: ["ledger", "mirror"], directory: network_directory.join("ledger-mirror") }
     }
 
-    pub(super) fn for_node(network_directory: &Path, node: NodeId) -> Self {
-        let name = format!("member-{}/node-{}", node.member, node.replica);
+    pub(super) fn for_node(network_directory: &Path, account_name: &str, replica: u8) -> Self {
+        let name = format!("{account_name}/node-{replica}");
         Self { command: ["node", "run"], directory: network_directory.join(name) }
     }
 

@@ -57,7 +57,7 @@ pub(super) struct Welcome {
 
 /// Why a listener does not want a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-pub(super) enum Refusal {
+pub(crate) enum Refusal {
     #[error("the wire versions differ")]
     WireVersion,
     #[error("the genesis files differ")]
@@ -84,7 +84,7 @@ pub(super) enum Refusal {
 
 /// Why a connection did not become a link.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum HandshakeError {
+pub(crate) enum HandshakeError {
     #[error("the remote end is not a Kupari node")]
     Magic,
     #[error("the remote wire version is {0}, but this program supports only {first} to {last}", first = FORMAT_VERSIONS.start(), last = FORMAT_VERSIONS.end())]

@@ -29,12 +29,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::hello::HandshakeError;
 
 /// A TCP stream. rustls reads 4 KiB at a time, so a busy link saves system calls with a buffer.
-pub(super) type Socket = BufReader<TcpStream>;
+pub(crate) type Socket = BufReader<TcpStream>;
 /// An authenticated stream.
-pub(super) type Stream = Box<TlsStream<Socket>>;
+pub(crate) type Stream = Box<TlsStream<Socket>>;
 
 /// The client and server configurations of one member.
-pub(super) struct Tls {
+pub(crate) struct Tls {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }

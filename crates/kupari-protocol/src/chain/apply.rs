@@ -43,6 +43,8 @@ pub(crate) struct IncomingBatch {
 pub(crate) struct CutChange {
     /// In the order in which they were applied.
     pub incoming_batches: Vec<IncomingBatch>,
+    /// The applied batches that a light account has signed, or that pay one.
+    pub light_batches: Vec<AppliedBatch>,
     /// The payers whose heads moved without their batches.
     pub merged_payers: Vec<AccountId>,
     /// A payer with a certified header that is not on the chain of its head.
@@ -82,8 +84,9 @@ pub(crate) fn apply_bundle(
         }
         let applied =
             locks.into_iter().zip(heads).map(|(batch, head)| AppliedBatch { batch, head });
-        let incoming_batches = publish_applied(step, chain, applied.collect());
-        return Ok(CutChange { incoming_batches, ..CutChange::default() });
+        let mut change = CutChange::default();
+        publish_applied(step, chain, &mut change, applied.collect());
+        return Ok(change);
     }
     let heads = Head::create_all(&bundle.batches, certificate, tree);
     let batches = bundle.batches.iter().cloned().zip(heads);
@@ -309,22 +312,26 @@ pub(super) fn record_advance(
     step.record(ChainRecord::create_advance(entries, &batches));
     keep_released_locks(step, locks, &batches.iter().map(|(batch, _)| *batch.digest()).collect());
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
-    change.incoming_batches.extend(publish_applied(step, chain, applied));
+    publish_applied(step, chain, change, applied);
 }
 
-/// Adds `batches`, which were just applied in this order, to the recent ones. Returns those that pay the member.
+/// Adds `batches`, which were just applied in this order, to the recent ones and to `change`.
 fn publish_applied(
     step: &mut Step,
     chain: &mut Chain,
+    change: &mut CutChange,
     batches: Vec<AppliedBatch>,
-) -> Vec<IncomingBatch> {
+) {
     keep_ancestor_heads(step, &batches);
-    let incoming_batches = list_incoming(step, &batches);
+    change.incoming_batches.extend(list_incoming(step, &batches));
+    let is_light = |AppliedBatch { batch, .. }: &&AppliedBatch| {
+        batch.header().payer.is_light() || batch.payments().has_light_payee()
+    };
+    change.light_batches.extend(batches.iter().filter(is_light).cloned());
     // Peers take a batch that the ledger has executed only through its seal.
     for applied in batches.into_iter().filter(|applied| !applied.head.is_from_ledger()) {
         chain.recent.push(applied);
     }
-    incoming_batches
 }
 
 fn list_incoming(step: &Step, batches: &[AppliedBatch]) -> Vec<IncomingBatch> {

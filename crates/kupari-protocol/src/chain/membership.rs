@@ -11,7 +11,7 @@ use crate::step::Step;
 
 /// Takes the epochs of the observed view. The roles keep the committee that they were built for, until the
 /// node [replaces them](is_committee_outdated).
-pub(super) fn follow_roster(step: &mut Step, chain: &mut Chain) {
+pub(crate) fn follow_roster(step: &mut Step, chain: &mut Chain) {
     let roster = &step.state().ledger().governance.roster;
     if roster != step.membership.roster() {
         let mut membership = Membership::clone(&step.membership.with_roster(roster));

@@ -9,12 +9,16 @@ use crate::access::actions::{check_authority, find_changeable, record_action};
 use crate::api::{ActionKind, AuditAction, Failure, HoldReason, PaymentStatus, RequestError};
 use crate::feed::backfill::refuse_possible_duplicates;
 use crate::history::IdState;
+use crate::light::record::LightNodeRecord;
 use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::failures::decide_failure;
 use crate::payments::id_registry::MAX_NORMALIZED_ID_BYTES;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, Stage};
 use crate::step::Step;
+
+/// The most unused ids of a light account whose cancellations wait for a certificate.
+const MAX_UNCERTIFIED_CANCELLATIONS: usize = 1_024;
 
 /// Cancels a queued payment, unless the chain may contain it after a restore.
 ///
@@ -29,8 +33,14 @@ pub(super) fn cancel_payment(
 ) -> io::Result<Result<(), RequestError>> {
     let (state, id_state) = (step.state(), step.working.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
-        step.record(PaymentsRecord::CancelId(id.to_owned()));
-        log_uncertainty_marker(step, id);
+        if !step.member.is_light() {
+            step.record(PaymentsRecord::CancelId(id.to_owned()));
+            log_uncertainty_marker(step, id);
+        } else if state.cancelled_ids().len() < MAX_UNCERTIFIED_CANCELLATIONS {
+            step.record(LightNodeRecord::BeginCancellation(id.to_owned()));
+        } else {
+            return Ok(Err(RequestError::Overloaded));
+        }
         if !actor.name.is_empty() {
             actor.log_action(step, AuditAction::CancelUnusedId(id.clone()));
         }

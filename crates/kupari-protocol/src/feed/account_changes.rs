@@ -48,11 +48,16 @@ pub(crate) fn list_history_totals(
 }
 
 fn list_totals(step: &Step, view: &LedgerView) -> [u128; 4] {
-    let genesis = step.membership.registry.get_record(step.member);
+    let opening = step.membership.create_opening_account(step.member);
+    let (opening_deposit, opening_bond) = match step.membership.registry.light().get(step.member) {
+        Some(record) => (record.deposit_minor.into(), record.bond_minor),
+        None => (opening.deposited, opening.bond),
+    };
     let account = view.get_account(step.member);
-    let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
-    let is_returned = view.governance.roster.is_unbonded(step.member);
-    let slashed = if is_returned { 0 } else { genesis.bond_minor.saturating_sub(account.bond) };
+    let deposited = account.deposited.saturating_sub(opening_deposit);
+    let is_returned = view.governance.roster.is_unbonded(step.member)
+        || step.member.is_light() && !account.is_slashed;
+    let slashed = if is_returned { 0 } else { opening_bond.saturating_sub(account.bond) };
     [deposited, account.released, slashed.into(), account.rewarded]
 }
 

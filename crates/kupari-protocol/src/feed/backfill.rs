@@ -12,7 +12,9 @@ mod progress;
 
 pub(crate) use self::forgotten_batch::{complete_receipts, list_queried_heads};
 pub(crate) use self::late_details::import_late_details;
-pub(crate) use self::lost_payments::refuse_possible_duplicates;
+pub(crate) use self::lost_payments::{
+    finish_outgoing, recover_payments, refuse_possible_duplicates,
+};
 pub(crate) use self::pages::create_receipt_page;
 
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ use kupari_types::{AccountId, AccountSet, Receipt};
 
 use self::forgotten_batch::{keep_forgotten_head, query_seal};
 use self::late_details::deliver_late_details;
-use self::lost_payments::{finish_outgoing, recover_from_backup, recover_payments};
+use self::lost_payments::recover_from_backup;
 use self::pages::trim_page;
 use self::progress::Progress;
 use super::page_check::VerifiedPage;

@@ -5,7 +5,6 @@
 //! for them, and nothing is sent while all payees are connected. A backup replica accepts a fixed rate
 //! and retains a fixed size, so its work does not grow with the rate of payments.
 
-mod cipher;
 mod recovery;
 mod replica;
 
@@ -28,6 +27,7 @@ use crate::message::FeedMessage;
 use crate::payments::failure_backup::iter_successors;
 use crate::state::MemberState;
 use crate::step::Step;
+use crate::step::cipher::Cipher;
 
 /// A payee may lack the batches of this period before its link was found to be down.
 const RECENT_MS: u64 = 10_000;
@@ -203,7 +203,8 @@ impl ReceiptBackup {
         {
             return None;
         }
-        let ciphertext = cipher::encrypt_item(step, &create_item()?);
+        let ciphertext = Cipher(*step.secrets.last().expect("a key has a secret"))
+            .encrypt_value(&mut step.rng, &create_item()?);
         self.limiter
             .charge_bytes(now_ms, ciphertext.len().max(BYTES_PER_READ_PAYMENT * payment_count));
         (ciphertext.len() <= MAX_BACKUP_BYTES).then_some(ciphertext)

@@ -49,7 +49,9 @@ fn is_vote(message: &PeerMessage) -> bool {
 
 impl Leader {
     pub fn handle_peer_link(&mut self, peer: AccountId, is_connected: bool) {
-        if peer.index() >= self.account_count() {
+        if let Some(light) = &mut self.light {
+            return light.uplink.handle_link(self.step.now_ms(), peer, is_connected);
+        } else if peer.index() >= self.account_count() {
             return;
         }
         self.step.peers.set_connected(peer, is_connected);
@@ -71,6 +73,13 @@ impl Leader {
     }
 
     pub fn handle_peer_message(&mut self, from: AccountId, message: PeerMessage) {
+        // Their links limit what light nodes and gateways send.
+        if from.is_light() || self.light.is_some() {
+            if let PeerMessage::Light(message) = message {
+                self.handle_light_message(from, message);
+            }
+            return;
+        }
         if from.index() >= self.account_count()
             || self.step.peers.is_banned(from, self.step.now_ms())
         {
@@ -222,6 +231,7 @@ impl Leader {
                     self.jobs.push(from, Job::CatchUp(job));
                 }
             }
+            PeerMessage::Light(message) => self.handle_light_message(from, message),
             // The node handles these itself.
             PeerMessage::Node(_) => {}
         }

@@ -26,6 +26,36 @@ pub(super) fn get_member_status(
     waiting_on: Option<String>,
     settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
+    let state = step.state();
+    MemberStatus {
+        waiting_on,
+        is_endorsing: chain.get_endorsement_blocker(step).is_none(),
+        abstained_payer_count: iter_awaited_payers(step).count() as u16,
+        offline_abstained_payer_count: (state.iter_abstained_payers())
+            .filter(|&payer| !step.peers.is_connected(payer))
+            .count() as u16,
+        connected_member_count: step.peers.connected_count() as u16,
+        absent_members: step
+            .membership
+            .committee
+            .members()
+            .filter(|&member| !step.peers.is_connected(member))
+            .collect(),
+        link_quality: match pacemaker.is_overloaded() {
+            true => LinkQuality::Overloaded,
+            false => ranking.topology.get_quality(step.member),
+        },
+        aggregator: ranking.select_aggregator(step),
+        ..get_account_status(step, batch_builder, settlement_stall)
+    }
+}
+
+/// Returns the fields that do not depend on peers, and those of an idle light node for the others.
+pub(super) fn get_account_status(
+    step: &Step,
+    batch_builder: &BatchBuilder,
+    settlement_stall: Option<&SettlementStall>,
+) -> MemberStatus {
     let (state, members) =
         (step.state(), || step.membership.registry.iter_firms().map(|(member, _)| member));
     let next_sequence = state.cut().get_next_sequence(step.member);
@@ -44,26 +74,16 @@ pub(super) fn get_member_status(
     let pending_payments = (state.outbox().iter_pending_payments().map(|(_, payment)| payment))
         .chain(omitted.keys().map(|queue_index| &queue[queue_index]));
     MemberStatus {
-        waiting_on,
+        waiting_on: None,
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
-        is_endorsing: chain.get_endorsement_blocker(step).is_none(),
-        abstained_payer_count: iter_awaited_payers(step).count() as u16,
-        offline_abstained_payer_count: (state.iter_abstained_payers())
-            .filter(|&payer| !step.peers.is_connected(payer))
-            .count() as u16,
-        connected_member_count: step.peers.connected_count() as u16,
-        absent_members: step
-            .membership
-            .committee
-            .members()
-            .filter(|&member| !step.peers.is_connected(member))
-            .collect(),
-        link_quality: match pacemaker.is_overloaded() {
-            true => LinkQuality::Overloaded,
-            false => ranking.topology.get_quality(step.member),
-        },
-        aggregator: ranking.select_aggregator(step),
+        is_endorsing: false,
+        abstained_payer_count: 0,
+        offline_abstained_payer_count: 0,
+        connected_member_count: 0,
+        absent_members: Default::default(),
+        link_quality: LinkQuality::default(),
+        aggregator: step.member,
         next_sequence,
         queued_count: (queue.len() - omitted.len()) as u32,
         pending_count: pending_payments.clone().count() as u32,
@@ -87,6 +107,14 @@ fn compute_clock_error_ms(step: &Step) -> i64 {
     if error_ms.unsigned_abs() > TOLERANCE_MS { error_ms } else { 0 }
 }
 
+pub(super) fn find_account_blocker(step: &Step) -> Option<String> {
+    let account = step.state().ledger().get_account(step.member);
+    let reason =
+        if account.is_slashed { "slashed after a fraud proof" } else { "closing or closed" };
+    (account.is_slashed || account.status != AccountStatus::Active)
+        .then(|| format!("nothing: the account is {reason}, and makes no further payment"))
+}
+
 pub(super) fn find_payment_blocker(
     step: &Step,
     chain: &Chain,
@@ -97,11 +125,8 @@ pub(super) fn find_payment_blocker(
     let state = step.state();
     let needs_skip = !payer.has_open_session(step) || state.recovery().is_some();
     let account = state.ledger().get_account(step.member);
-    Some(if account.is_slashed {
-        "nothing: the account is slashed after a fraud proof, and makes no further payment"
-            .to_owned()
-    } else if account.status != AccountStatus::Active {
-        "nothing: the account is closing or closed, and makes no further payment".to_owned()
+    Some(if let Some(blocker) = find_account_blocker(step) {
+        blocker
     } else if step
         .membership
         .roster()

@@ -30,6 +30,14 @@ pub(super) struct LedgerHealth {
     block_arrival_ms: u64,
 }
 
+impl LedgerHealth {
+    /// Notes a light account's view, with the present time if it shows a new block.
+    pub fn note_fetched_view(&mut self, block_arrival_ms: Option<u64>) {
+        self.fetch_stall = None;
+        self.block_arrival_ms = block_arrival_ms.unwrap_or(self.block_arrival_ms);
+    }
+}
+
 impl<H: HistoryStore> Node<H> {
     /// Returns the latest view that the member may have acted on. Without a leader, this node cannot
     /// tell which entries of its log are committed, so it counts all.
@@ -145,6 +153,8 @@ impl<H: HistoryStore> Node<H> {
             Some(SettlementStall::SubmissionFailed(error.clone()))
         } else if block_age_ms / block_interval_ms >= max_block_count {
             Some(SettlementStall::NoNewBlock(view.height))
+        } else if self.options.member.is_light() {
+            None
         } else {
             self.watcher.find_stall(view, max_block_count)
         }

@@ -44,7 +44,7 @@ impl<H: HistoryStore> Node<H> {
         }
     }
 
-    fn follow_roster(&mut self, roster: &Arc<Roster>) {
+    pub(super) fn follow_roster(&mut self, roster: &Arc<Roster>) {
         if roster.is_later_than(self.membership.roster()) {
             let key_changes = roster.key_changes().iter();
             for change in key_changes.skip(self.membership.roster().key_changes().len()) {

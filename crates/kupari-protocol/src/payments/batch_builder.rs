@@ -450,7 +450,9 @@ impl BatchBuilder {
                 available -= u128::from(amount);
                 self.funded_holds.extend(iter_rows().map(|(index, _)| index));
                 self.held_indexes.insert(queue_index);
-            } else if add_to_totals(&tip, &mut totals, iter_rows()) {
+            } else if !exceeds_payee_limit(step, &totals, iter_rows())
+                && add_to_totals(&tip, &mut totals, iter_rows())
+            {
                 *if is_reserved { &mut held_funds } else { &mut available } -= u128::from(amount);
                 remittance_bytes = new_remittance_bytes;
                 queue_indexes.extend(iter_rows().map(|(index, _)| index));
@@ -548,6 +550,22 @@ impl BatchBuilder {
             self.unfunded.retain(|candidate| queue.contains_key(&candidate.queue_index));
         }
     }
+}
+
+/// Returns whether `rows` and the batch with `totals` have more new payees than a light account's bond permits.
+fn exceeds_payee_limit<'a>(
+    step: &Step,
+    totals: &BTreeMap<AccountId, u64>,
+    rows: impl Iterator<Item = QueueEntry<'a>>,
+) -> bool {
+    let (cut, config) = (step.state().cut(), &step.membership.config);
+    let Some(record) = step.membership.registry.light().get(step.member) else { return false };
+    let (paid, ledger) = (cut.get_totals(step.member), config.ledger_payee());
+    let commitments = cut.get_head(step.member).and_then(|head| head.header().commitments);
+    let paid_count = commitments.map_or(0, |it| it.pair_count) - u32::from(paid.get(ledger) > 0);
+    let payees = rows.map(|(_, payment)| payment.request.payee).chain(totals.keys().copied());
+    let new_payees = BTreeSet::from_iter(payees.filter(|&it| it != ledger && paid.get(it) == 0));
+    u64::from(paid_count) + new_payees.len() as u64 > record.get_payee_limit(config.genesis())
 }
 
 /// Adds all `rows` to the `totals` of their payees and returns true, unless one would overflow.

@@ -87,6 +87,11 @@ impl FailureBackup {
         failure_backup
     }
 
+    /// Returns the backup of a light account, whose history has only failures that its chain has made final.
+    pub fn for_light_account(membership: &Membership) -> Self {
+        Self { replicated_count: u64::MAX, ..Self::new(membership, &FailureLog::default()) }
+    }
+
     /// `peer` may have lost its copy while the link was down.
     pub fn handle_connected(&mut self, peer: AccountId) {
         (self.progress[peer.index()], self.next_scan_ms) = (Progress::default(), 0);

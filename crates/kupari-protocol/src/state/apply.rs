@@ -23,6 +23,7 @@ impl MemberState {
                 self.count_forgotten_payments(record);
                 self.apply_feed_record(record, history)
             }
+            Record::Light(record) => self.apply_light_record(record),
             Record::Migration(record) => self.apply_migration_record(record),
         }
         self.update_settled_view();

@@ -6,6 +6,7 @@ use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
 use crate::formats::define_tagged_union;
 use crate::history::HistoryRecord;
+use crate::light::record::LightNodeRecord;
 use crate::migration::record::MigrationRecord;
 use crate::payments::record::PaymentsRecord;
 
@@ -22,7 +23,8 @@ define_tagged_union! {
         Payments(PaymentsRecord),
         Feed(FeedRecord),
         Access(AccessRecord),
-        Migration(MigrationRecord),
+        Light(LightNodeRecord),
+Migration(MigrationRecord),
     }
 }
 

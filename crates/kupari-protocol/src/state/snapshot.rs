@@ -69,6 +69,7 @@ impl MemberState {
                 payments: read_section(bytes)?,
                 feed: read_section(bytes)?,
                 access: read_section(bytes)?,
+                light: if member.is_light() { read_section(bytes)? } else { Default::default() },
             },
             2..VERSION => migration::read_state(&membership.to_genesis(), version, bytes)?,
             _ => {
@@ -104,12 +105,15 @@ impl MemberState {
     }
 
     pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {
-        let Self { member, time_ms, chain, payments, feed, access } = self;
+        let Self { member, time_ms, chain, payments, feed, access, light } = self;
         let mut bytes = encode(&(VERSION_MARKER, VERSION, history_end, member, time_ms));
         write_section(&mut bytes, chain);
         write_section(&mut bytes, payments);
         write_section(&mut bytes, feed);
         write_section(&mut bytes, access);
+        if member.is_light() {
+            write_section(&mut bytes, light);
+        }
         bytes
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use kupari_replication::Replica;
-use kupari_types::crypto::{Endorsement, Signature, Signer};
+use kupari_types::crypto::{Endorsement, PublicKey, Signature, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::{AccountId, Certificate, Digest, Domain, Epoch, Membership, SignedHeader};
@@ -120,6 +120,20 @@ impl Gate {
             Domain::NoticeSignature,
             &(membership.config.network_id(), notice),
         ))
+    }
+
+    /// Signs the `contents` of a light account's upload, which has its signed header. It is no evidence either.
+    pub fn sign_upload(
+        &self,
+        membership: &Membership,
+        contents: &impl BorshSerialize,
+    ) -> Signature {
+        let network_id = membership.config.network_id();
+        self.signer.sign(&Digest::compute(Domain::UploadSignature, &(network_id, contents)))
+    }
+
+    pub fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
+        self.signer.compute_shared_secret(remote)
     }
 
     /// Signs a header at once, whose descendant is certified.

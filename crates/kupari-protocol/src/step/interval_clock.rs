@@ -253,6 +253,15 @@ impl IntervalClock {
     }
 
     fn count_votes(&mut self) {
+        if self.member.is_light() {
+            // A light node has no peers, and an office computer's clock may be far off.
+            let sample =
+                self.samples[self.ledger.index()].filter(|it| it.query_ms >= self.start_ms);
+            self.tally = sample
+                .map_or(Tally::new(std::iter::empty(), 2), |it| Tally::from_reading(it.reading));
+            self.start_tally = self.start_tally.map(|_| self.tally);
+            return;
+        }
         let samples = self.samples.iter().flatten();
         let create_tally = |first_query_ms, min_vote_count: usize| {
             let samples = samples.clone().filter(|sample| sample.query_ms >= first_query_ms);

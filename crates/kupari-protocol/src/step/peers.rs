@@ -48,7 +48,9 @@ impl Peers {
     pub fn new(membership: &Membership, member: AccountId) -> Self {
         let mut peers = vec![Peer::default(); membership.registry.account_count()];
         membership.committee.members().for_each(|it| peers[it.index()].is_in_committee = true);
-        peers[member.index()].is_connected = true;
+        if !member.is_light() {
+            peers[member.index()].is_connected = true;
+        }
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
         let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
         Self {

@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, AccountView, AddressRecord, LedgerStatement, LightRecord};
+use super::{
+    AccountStatus, AccountView, AddressRecord, Governance, LedgerStatement, LedgerView,
+    LightAccount, LightAccounts, LightRecord,
+};
 use crate::crypto::PublicKey;
-use crate::{AccountId, CutEntry, Domain, Epoch, LightDirectory, Roster};
+use crate::{AccountId, CutEntry, Domain, Epoch, LightDirectory, Membership, Roster};
 
 /// The most accounts in a [`LightQuery`] or its answer.
 pub const MAX_LOOKUP_COUNT: usize = 1_024;
@@ -43,6 +46,21 @@ pub struct LightView {
     pub head: Option<CutEntry>,
     /// Each payer with its nonzero total for the account and its next sequence number in the accepted cut, in payer order.
     pub incoming: Vec<(AccountId, u64, u64)>,
+}
+
+impl LedgerView {
+    /// Returns what a light node stores of `light_view`. It shows no other account's state, and no settlement.
+    pub fn from_light_view(membership: &Membership, light_view: &LightView) -> Self {
+        let LightView { height, time_ms, is_halted, first_bonded_epoch, id, .. } = *light_view;
+        let (record, account) = (light_view.record.clone(), light_view.account.clone());
+        let entry = LightAccount { record, account, opening_height: 0, changed_height: 0 };
+        let light =
+            LightAccounts::from_single_account(light_view.light_count as usize, id, entry.into());
+        let roster = light_view.roster.clone();
+        let view = Self::from_genesis(membership).with_admitted(roster.admitted());
+        let governance = Governance { roster, first_bonded_epoch, ..Governance::default() }.into();
+        Self { height, time_ms, is_halted, governance, light, ..view }
+    }
 }
 
 impl LedgerStatement for LightView {

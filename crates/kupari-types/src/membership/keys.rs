@@ -219,6 +219,10 @@ impl Signer for ReplacementSigner {
         self.keys.endorse(message)
     }
 
+    fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
+        self.keys.compute_shared_secret(remote)
+    }
+
     fn derive_secret(&self) -> Digest {
         self.secrets[0]
     }

@@ -91,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
     let (load, duration) = match &args.trace {
         Some(path) => {
-            let workload = Arc::new(read_trace(path, devnet.member_count())?);
+            let workload = Arc::new(read_trace(path, devnet.account_count())?);
             let duration = workload.get_duration();
             (Load::Trace { workload, id_prefix: args.id_prefix.unwrap_or_default() }, duration)
         }
@@ -105,7 +105,7 @@ async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
         (None, Some(seed)) => generate_faults(seed, &devnet.list_replica_counts(), duration),
         (None, None) => Vec::new(),
     };
-    let groups = args.groups.map(|path| read_groups(&path, devnet.member_count())).transpose()?;
+    let groups = args.groups.map(|path| read_groups(&path, devnet.account_count())).transpose()?;
     let options = BenchOptions {
         load,
         uses_uuids: args.uuids,

@@ -140,6 +140,9 @@ struct NetworkArgs {
     /// The number of members. Required for a new devnet.
     #[arg(long, value_name = "N")]
     members: Option<usize>,
+    /// The number of light accounts, whose indexes follow the members' [default: 0].
+    #[arg(long, value_name = "N")]
+    light_accounts: Option<usize>,
     /// Nodes per member [default: 3 for even members, 2 for odd ones].
     #[arg(long, value_name = "K")]
     replicas: Option<u8>,
@@ -235,7 +238,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         println!("{} nodes run on this host", devnet.list_local_nodes().len());
     } else if matches!(args.action, Action::Up(_) | Action::Wait { .. }) {
         let (member_count, node_count) = (devnet.member_count(), devnet.list_nodes().len());
-        println!("{member_count} members on {node_count} nodes are ready");
+        let light_accounts = match devnet.get_light_indexes().len() {
+            0 => String::new(),
+            count => format!(" and {count} light accounts"),
+        };
+        println!("{member_count} members{light_accounts} on {node_count} nodes are ready");
         println!("URLs and tokens: {}", devnet.directory().join("devnet.json").display());
     }
     Ok(())
@@ -291,7 +298,9 @@ impl NetworkArgs {
 
     fn override_options(&self, base: DevnetOptions) -> anyhow::Result<DevnetOptions> {
         let member_count = self.members.unwrap_or(base.member_count);
-        let deposits = self.deposits.as_ref().map(|path| read_deposits(path, member_count));
+        let light_account_count = self.light_accounts.unwrap_or(base.light_account_count);
+        let account_count = member_count.saturating_add(light_account_count);
+        let deposits = self.deposits.as_ref().map(|path| read_deposits(path, account_count));
         let sites = self.hosts.as_deref().map(read_sites).transpose()?;
         let layout = sites.zip(self.ledger_host.as_ref());
         let layout = layout.map(|(sites, host)| Layout {
@@ -304,6 +313,7 @@ impl NetworkArgs {
         let cheaters = self.cheaters.map(|count| members.end.saturating_sub(count)..members.end);
         Ok(DevnetOptions {
             member_count,
+            light_account_count,
             replica_count: self.replicas.or(base.replica_count),
             currency: self.currency.unwrap_or(base.currency),
             deposit: self.deposit.unwrap_or(base.deposit),

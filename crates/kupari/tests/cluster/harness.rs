@@ -101,10 +101,7 @@ impl Cluster {
 
     /// Returns a request to pay `amount` to `payee`.
     pub fn create_payment(&self, id: &str, payee: u16, amount: u64) -> NewPayment {
-        let (id, payee) = (
-            id.to_owned(),
-            self.membership().registry.get_name(kupari_types::AccountId(payee.into())).to_owned(),
-        );
+        let (id, payee) = (id.to_owned(), self.get_name(payee).to_owned());
         NewPayment { id, payee, amount_minor: amount, ..NewPayment::default() }
     }
 

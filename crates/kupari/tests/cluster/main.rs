@@ -11,6 +11,7 @@ mod format_versions;
 mod harness;
 mod hosts;
 mod ledger;
+mod light;
 mod linearizability;
 mod links;
 mod membership;

@@ -172,7 +172,7 @@ impl Cluster {
     pub async fn settle_balance(&self, settler: u16, member: u16, expected: u128) -> Account {
         let client = self.create_client(settler);
         wait_until(&format!("member {member} has settled {expected}"), async || {
-            let mut accounts = self.ledger().get_accounts().await.unwrap();
+            let mut accounts = self.get_accounts().await.unwrap();
             let account = accounts.data.swap_remove(member.into());
             if account.settled_minor == expected {
                 return Some(account);

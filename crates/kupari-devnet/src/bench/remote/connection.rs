@@ -36,7 +36,7 @@ pub(super) struct Connection(TcpStream);
 pub(super) fn derive_key(devnet: &Devnet) -> anyhow::Result<hmac::Key> {
     devnet.check_all_tokens()?;
     let tokens: Vec<_> =
-        (0..devnet.member_count() as u16).map(|member| devnet.get_token(member)).collect();
+        (0..devnet.account_count() as u16).map(|member| devnet.get_token(member)).collect();
     Ok(hmac::Key::new(hmac::HMAC_SHA256, tokens.join(" ").as_bytes()))
 }
 

@@ -85,7 +85,7 @@ impl Server {
 
     async fn create_session(&self, assignment: &Assignment) -> anyhow::Result<Session> {
         let Assignment { workload, ids, cursors, .. } = assignment;
-        let member_count = self.devnet.member_count();
+        let member_count = self.devnet.account_count();
         ensure!(
             workload.is_valid(member_count)
                 && cursors.iter().all(|cursor| usize::from(cursor.0) < member_count),

@@ -58,7 +58,7 @@ impl Progress {
     pub async fn record_samples(&mut self, session: &Session, monitor: &Monitor, plan: &Plan) {
         let mut scanner = Scanner {
             absent_members: plan.list_absent_members(),
-            positions: vec![[0; 2]; session.devnet.member_count()],
+            positions: vec![[0; 2]; session.devnet.account_count()],
             saved_count: 0,
         };
         for number in 1.. {

@@ -8,7 +8,7 @@ use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::get_encoded_size;
 
 use super::LogEnd;
-use super::frame::{FrameHeader, GenerationId, get_frame_length};
+use super::frame::{FrameHeader, GenerationId};
 use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
 use crate::storage::file::{
@@ -104,7 +104,7 @@ impl LogFiles {
     pub fn append_frame(&mut self, writes: &[Write]) -> io::Result<()> {
         self.check_contents()?;
         let payload_length = get_encoded_size(writes);
-        let frame_end = self.offset + get_frame_length(payload_length) as u64;
+        let frame_end = self.offset + self.generation.get_frame_length(payload_length) as u64;
         let write_start = self.offset - self.partial_block.len() as u64;
         let write_end = frame_end.next_multiple_of(BLOCK_BYTES as u64);
         if write_end > self.file_length {
@@ -115,7 +115,7 @@ impl LogFiles {
         let bytes = &mut vec![0; (write_end - write_start) as usize][..];
         let (partial_block, frame) = bytes.split_at_mut(self.partial_block.len());
         partial_block.copy_from_slice(&self.partial_block);
-        let (header, body) = frame.split_at_mut(FrameHeader::LENGTH);
+        let (header, body) = frame.split_at_mut(self.generation.get_header_length());
         let payload = &mut body[..payload_length];
         borsh::to_writer(&mut *payload, writes)?;
         header.copy_from_slice(&FrameHeader::new(self.generation, payload).encode(self.offset));

@@ -1,7 +1,7 @@
 //! The header in front of each group of writes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{encode, get_encoded_size};
 
 use super::LogEnd;
 use crate::storage::Identity;
@@ -24,6 +24,16 @@ pub(super) struct GenerationId {
 }
 
 impl GenerationId {
+    /// Returns the length of a frame's header with its checksum. A light account's id is longer than a member's.
+    pub fn get_header_length(&self) -> usize {
+        get_encoded_size(self) + size_of::<u64>() + 2 * size_of::<u32>()
+    }
+
+    /// Returns the length of the frame that holds `payload_length` bytes, including its padding.
+    pub fn get_frame_length(&self, payload_length: usize) -> usize {
+        (self.get_header_length() + payload_length).next_multiple_of(SECTOR_BYTES)
+    }
+
     /// Returns the end of this generation's frames before `offset`.
     pub fn get_end_at(self, offset: u64) -> LogEnd {
         LogEnd { generation_number: self.number, salt: self.salt, offset }
@@ -39,9 +49,6 @@ pub(super) struct FrameHeader {
 }
 
 impl FrameHeader {
-    /// The length of the encoded header and its checksum.
-    pub const LENGTH: usize = 67;
-
     pub fn new(generation: GenerationId, payload: &[u8]) -> Self {
         let payload_checksum = crc32fast::hash(payload);
         Self { generation, payload_length: payload.len() as u64, payload_checksum }
@@ -80,14 +87,10 @@ impl FrameHeader {
     /// Returns the payload of the frame at `offset` of the file `contents`, if it is intact.
     pub fn get_payload<'a>(&self, contents: &'a [u8], offset: usize) -> Option<&'a [u8]> {
         let length = usize::try_from(self.payload_length).ok()?;
-        let payload = contents.get(offset + Self::LENGTH..)?.get(..length)?;
+        let payload =
+            contents.get(offset + self.generation.get_header_length()..)?.get(..length)?;
         (crc32fast::hash(payload) == self.payload_checksum).then_some(payload)
     }
-}
-
-/// Returns the length of the frame that holds `payload_length` bytes, including its padding.
-pub(super) fn get_frame_length(payload_length: usize) -> usize {
-    (FrameHeader::LENGTH + payload_length).next_multiple_of(SECTOR_BYTES)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use kupari_types::encoding::decode;
 
 use super::end_record::{EndRecord, LogEnd};
 use super::files::GROWTH_BYTES;
-use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES, get_frame_length};
+use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES};
 use crate::storage::directory::{END_RECORD_FILE, LOG_FILES};
 use crate::storage::file::{
     AlignedBuffer, BLOCK_BYTES, DataFile, create_corruption_error, is_corruption, is_media_error,
@@ -219,7 +219,7 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
         let Ok(writes) = decode::<Vec<Write>>(payload) else { break };
         let log: &mut StoredLog = stored.get_or_insert_default();
         writes.into_iter().for_each(|write| log.apply(write));
-        offset += get_frame_length(payload.len());
+        offset += id.get_frame_length(payload.len());
     }
 
     let mut later_offsets = (offset + SECTOR_BYTES..contents.len()).step_by(SECTOR_BYTES);

@@ -5,7 +5,7 @@
 //! So only the receiver can read a message, only the sender can have written it, and it cannot be
 //! reflected. The carrier can drop or repeat it, as any link may, and sees its size.
 
-use kupari_types::crypto::SecretKeys;
+use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::{AccountId, Membership};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};

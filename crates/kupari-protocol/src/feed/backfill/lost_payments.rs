@@ -17,7 +17,7 @@ use crate::step::Step;
 
 /// Records the verified `receipt`. Its payments replace their queued retries, and a queued payment
 /// that has one of their ids with other fields, or in another spelling, is refused.
-pub(super) fn recover_payments(step: &mut Step, receipt: Receipt) {
+pub(crate) fn recover_payments(step: &mut Step, receipt: Receipt) {
     for transfer in receipt.iter_transfers() {
         if let Some(remittance) = transfer.remittance
             && let Some((payment, Stage::Queued(queue_index))) =
@@ -51,7 +51,7 @@ pub(super) fn recover_from_backup(
 }
 
 /// Ends the recovery of the payments to `payee`. Those that remain without a receipt are among `sequences`.
-pub(super) fn finish_outgoing(
+pub(crate) fn finish_outgoing(
     step: &mut Step,
     batch_builder: &mut BatchBuilder,
     payee: AccountId,

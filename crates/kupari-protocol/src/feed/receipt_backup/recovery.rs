@@ -6,7 +6,6 @@ use std::io;
 use bytes::Bytes;
 use kupari_types::{AccountId, MemberSet, Receipt};
 
-use super::cipher::decrypt_item;
 use super::{BackupBody, BackupItem};
 use crate::history::forgotten::{UncertifiedReceipt, list_forgotten_heads};
 use crate::history::{HistoryStore, catch_damage};
@@ -14,6 +13,7 @@ use crate::message::Direction::Outgoing;
 use crate::message::FeedMessage;
 use crate::payments::failure_backup::{is_successor, iter_successors};
 use crate::step::Step;
+use crate::step::cipher::Cipher;
 
 const QUERY_TIMEOUT_MS: u64 = 2_000;
 /// How often pending receipts are compared with the heads that the recovery has kept.
@@ -42,9 +42,9 @@ impl RecoveredReceipts {
         if !self.is_active || !is_successor || !self.answered_replicas.insert(replica) {
             return;
         }
-        for BackupItem { payee, total_before, body } in
-            items.iter().map_while(|item| decrypt_item(step, item))
-        {
+        for BackupItem { payee, total_before, body } in items.iter().map_while(|item| {
+            step.secrets.iter().rev().find_map(|&secret| Cipher(secret).decrypt_value(item))
+        }) {
             match body {
                 BackupBody::Saved(receipt) => {
                     self.saved

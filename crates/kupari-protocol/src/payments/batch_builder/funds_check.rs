@@ -134,7 +134,7 @@ impl FundsQueryRound {
             step.effects.push(Effect::QueryLedgerHeight { nonce });
         }
         for member in step.membership.clone().committee.members() {
-            if !self.covered_members.contains(member) {
+            if !self.covered_members.contains(member) && !step.member.is_light() {
                 step.send(member, PaymentsMessage::FundsQuery { nonce });
             }
         }
@@ -158,8 +158,10 @@ impl FundsQueryRound {
         });
         covered_reports.for_each(|(peer, _)| _ = self.covered_members.insert(peer));
         let has_block = self.ledger_height.is_some_and(|height| height <= state.ledger().height);
-        let open_count =
-            step.membership.committee.quorum_size().saturating_sub(self.covered_members.len());
+        // A light node has no peers to ask, so its refusal may overlook a payment of the last moments.
+        let quorum_size =
+            if member.is_light() { 0 } else { step.membership.committee.quorum_size() };
+        let open_count = quorum_size.saturating_sub(self.covered_members.len());
         if self.queue_indexes.is_empty() || (has_block || is_overdue) && open_count == 0 {
             return Some(0);
         } else if !is_overdue || self.open_reports.len() < open_count {

@@ -78,6 +78,11 @@ impl Tally {
         Self { decided, undecided }
     }
 
+    /// Lets one source decide alone.
+    pub fn from_reading(reading: Reading) -> Self {
+        Self { decided: reading, undecided: reading }
+    }
+
     /// Returns the tightest bounds for each of which `vote_count` sources vote.
     pub fn get_interval(&self, now: Time) -> TimeInterval {
         let [decided, undecided] =

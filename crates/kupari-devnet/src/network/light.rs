@@ -1,0 +1,69 @@
+//! A devnet's light accounts, which the issuer opens in its first blocks.
+//!
+//! Their indexes follow the members', and each has one node.
+
+use std::ops::Range;
+
+use anyhow::Context;
+use kupari_client::{LedgerError, Sender};
+use kupari_files::{read_json, read_key_file};
+use kupari_types::AccountId;
+use kupari_types::ledger::api::{Account, AccountList};
+use kupari_types::ledger::{LightApplication, MAX_OPENINGS_PER_TRANSACTION, Transaction};
+
+use super::Devnet;
+use super::create::LEDGER_KEY_FILE;
+
+/// Exists on the ledger's host until the accounts are open.
+pub(super) const APPLICATIONS_FILE: &str = "ledger/light-applications.json";
+pub(super) const NAME_PREFIX: &str = "firm-";
+
+impl Devnet {
+    /// Returns the number of members and light accounts.
+    pub fn account_count(&self) -> usize {
+        self.member_count() + self.0.manifest.light_accounts.len()
+    }
+
+    /// Returns the indexes of the light accounts.
+    pub fn get_light_indexes(&self) -> Range<u16> {
+        self.member_count() as u16..self.account_count() as u16
+    }
+
+    /// Returns the addresses that light nodes dial.
+    pub fn gateways(&self) -> &[kupari_files::Address] {
+        &self.0.manifest.gateways
+    }
+
+    /// Returns the ledger's accounts by index: the members, and then the devnet's light accounts.
+    pub async fn get_accounts(&self) -> Result<AccountList, LedgerError> {
+        if self.get_light_indexes().is_empty() {
+            return self.ledger().get_accounts().await;
+        }
+        let view = self.ledger().get_view().await?;
+        let mut accounts = AccountList::from_view(self.membership(), &view);
+        accounts.data.extend(self.get_light_indexes().map(|index| {
+            Account::from_view(self.get_name(index), view.get_account(self.get_account(index)))
+        }));
+        Ok(accounts)
+    }
+
+    /// Opens the accounts in order, so that `firm-n` gets the light id n.
+    pub(super) async fn open_light_accounts(&self) -> anyhow::Result<()> {
+        let path = self.directory().join(APPLICATIONS_FILE);
+        if !path.exists() {
+            return Ok(());
+        }
+        let applications: Vec<LightApplication> = read_json(&path)?;
+        let keys = read_key_file(&self.directory().join(LEDGER_KEY_FILE))?;
+        let timeout = self.get_startup_timeout() + 2 * self.options().block_interval;
+        for chunk in applications.chunks(MAX_OPENINGS_PER_TRANSACTION) {
+            let (issuer, transaction) = (
+                Sender::Member(AccountId::ISSUER, &keys),
+                Transaction::OpenLightAccounts(chunk.into()),
+            );
+            let result = self.ledger().execute_transaction(issuer, &transaction, timeout).await;
+            result.context("cannot open the light accounts")?;
+        }
+        Ok(std::fs::remove_file(path)?)
+    }
+}

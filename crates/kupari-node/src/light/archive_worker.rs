@@ -1,0 +1,153 @@
+//! Runs a member's [`ArchiveTask`]s on a thread of their own, in a database that the first task creates.
+//!
+//! An account has six archives, so this one drops tasks when it is overloaded, and syncs only once a second.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
+
+use kupari_protocol::{ArchiveStore, ArchiveTask, Input};
+use kupari_types::LatestMembership;
+use kupari_types::encoding::get_encoded_size;
+use redb::{
+    Database, DatabaseError, Durability, ReadableTable, StorageError, Table, TableDefinition,
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tracing::warn;
+
+const FILE_NAME: &str = "light-archive.redb";
+const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("archive-1");
+const CACHE_BYTES: usize = 32 << 20;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// What a queued task costs beyond its item.
+const TASK_BYTES: usize = 512;
+const MAX_TRANSACTION_TASK_COUNT: usize = 1_024;
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+type QueuedTask = (ArchiveTask, OwnedSemaphorePermit);
+
+pub(crate) struct ArchiveWorker {
+    /// Until the first task.
+    unstarted: Option<Worker>,
+    tasks: Sender<QueuedTask>,
+    /// In bytes.
+    capacity: Arc<Semaphore>,
+}
+
+struct Worker {
+    path: PathBuf,
+    membership: LatestMembership,
+    tasks: Receiver<QueuedTask>,
+    inputs: mpsc::Sender<Input>,
+}
+
+impl ArchiveWorker {
+    /// The replies go to `inputs`.
+    pub fn new(
+        data_directory: &Path,
+        membership: LatestMembership,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let (sender, tasks) = channel();
+        let worker = Worker { path: data_directory.join(FILE_NAME), membership, tasks, inputs };
+        Self {
+            unstarted: Some(worker),
+            tasks: sender,
+            capacity: Semaphore::new(MAX_QUEUED_BYTES).into(),
+        }
+    }
+
+    pub fn submit_task(&mut self, task: ArchiveTask) {
+        if let Some(worker) = self.unstarted.take()
+            && let Err(error) = std::thread::Builder::new()
+                .name("light-archive".into())
+                .spawn(|| worker.run_tasks())
+        {
+            warn!(%error, "cannot start the archive of light accounts");
+        }
+        let item_bytes =
+            if let ArchiveTask::Store(item) = &task { get_encoded_size(item) } else { 0 };
+        let cost = u32::try_from(TASK_BYTES + item_bytes).unwrap_or(u32::MAX);
+        if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(cost) {
+            // An error means that the thread did not start.
+            let _ = self.tasks.send((task, permit));
+        }
+    }
+}
+
+impl Worker {
+    /// Reopens the database after an error. Ends with the [`ArchiveWorker`].
+    fn run_tasks(self) {
+        while let Err(error) = self.open_database().and_then(|it| self.run_transactions(&it)) {
+            warn!(error = format!("{error:#}"), "the archive of light accounts has failed");
+            std::thread::sleep(SYNC_INTERVAL);
+            if self.inputs.is_closed() {
+                return;
+            }
+        }
+    }
+
+    fn open_database(&self) -> anyhow::Result<Database> {
+        let result = Database::builder().set_cache_size(CACHE_BYTES).create(&self.path);
+        let is_damaged = match &result {
+            Err(DatabaseError::Storage(StorageError::Io(error))) => {
+                error.kind() == io::ErrorKind::InvalidData
+            }
+            result => matches!(result, Err(DatabaseError::Storage(StorageError::Corrupted(_)))),
+        };
+        if is_damaged {
+            std::fs::rename(&self.path, self.path.with_extension("damaged"))?;
+        }
+        Ok(result?)
+    }
+
+    fn run_transactions(&self, database: &Database) -> anyhow::Result<()> {
+        let mut sync_deadline = None::<Instant>;
+        loop {
+            let wait = sync_deadline
+                .map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+            let first_task = self.tasks.recv_timeout(wait);
+            let is_stopping = matches!(first_task, Err(RecvTimeoutError::Disconnected));
+            let mut transaction = database.begin_write()?;
+            let mut store = TableStore(transaction.open_table(TABLE)?);
+            let tasks = first_task.into_iter().chain(self.tasks.try_iter());
+            for (task, _permit) in tasks.take(MAX_TRANSACTION_TASK_COUNT) {
+                if matches!(task, ArchiveTask::Store(_)) {
+                    sync_deadline.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
+                }
+                if let Some((to, reply)) = task.run(self.membership.get(), &mut store)? {
+                    // An error means that the core has stopped.
+                    let _ = self.inputs.blocking_send(Input::ArchiveReply { to, reply });
+                }
+            }
+            drop(store);
+            if sync_deadline.take_if(|it| is_stopping || *it <= Instant::now()).is_none() {
+                transaction.set_durability(Durability::None)?;
+            }
+            transaction.commit()?;
+            if is_stopping {
+                return Ok(());
+            }
+        }
+    }
+}
+
+struct TableStore<'a>(Table<'a, &'static [u8], &'static [u8]>);
+
+impl ArchiveStore for TableStore<'_> {
+    fn find_next(&self, key: &[u8]) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
+        let entry = self.0.range(key..).and_then(|mut entries| entries.next().transpose());
+        let entry = entry.map_err(io::Error::other)?;
+        Ok(entry.map(|(key, value)| (key.value().to_vec(), value.value().to_vec())))
+    }
+
+    fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+        let result = match value {
+            Some(value) => self.0.insert(key, value),
+            None => self.0.remove(key),
+        };
+        result.map(drop).map_err(io::Error::other)
+    }
+}

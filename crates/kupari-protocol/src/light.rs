@@ -1,0 +1,142 @@
+//! Light accounts, which pay and are paid through members, but follow no bundle and endorse nothing.
+//!
+//! A light node is a [`Node`](crate::Node) with one replica, whose member is a light account. Its cut has
+//! its own chain, and of each payer only the highest total to it that a receipt or the ledger has proved.
+//! Its only peer is a gateway, which is any member, and which it trusts for nothing.
+
+pub(crate) mod archive;
+pub(crate) mod failures;
+pub(crate) mod gateway;
+pub(crate) mod homes;
+pub(crate) mod message;
+pub(crate) mod own_chain;
+pub(crate) mod payer;
+pub(crate) mod receiver;
+pub(crate) mod record;
+pub(crate) mod state;
+pub(crate) mod uplink;
+pub(crate) mod upload;
+
+use std::io;
+use std::sync::Arc;
+
+use kupari_types::ledger::{LedgerView, LightView};
+use kupari_types::{AccountId, SignedHeader};
+
+use self::message::{LightMessage, ReplyBody};
+use self::own_chain::OwnChain;
+use self::payer::LightPayer;
+use self::receiver::Receiver;
+use self::uplink::Uplink;
+use crate::chain::Chain;
+use crate::chain::membership::follow_roster;
+use crate::chain::record::ChainRecord;
+use crate::payments::batch_builder::BatchBuilder;
+use crate::state::Committed;
+use crate::step::Step;
+
+/// The roles of a light node.
+#[derive(Default)]
+pub(crate) struct LightRoles {
+    pub uplink: Uplink,
+    pub own_chain: OwnChain,
+    pub payer: LightPayer,
+    pub receiver: Receiver,
+}
+
+impl LightRoles {
+    pub fn new(step: &Step) -> Self {
+        Self { payer: LightPayer::new(step), receiver: Receiver::new(step), ..Self::default() }
+    }
+
+    /// Takes a `view` that the ledger has signed for a nonce of this process.
+    pub fn handle_view(&mut self, step: &mut Step, chain: &mut Chain, view: &LightView) {
+        let (observed, expanded) =
+            (step.state().ledger(), LedgerView::from_light_view(&step.membership, view));
+        // A view with more members is for the next leader.
+        if view.height < observed.height || expanded.accounts.len() != observed.accounts.len() {
+            return;
+        }
+        if !expanded.has_same_state(observed) {
+            step.record(ChainRecord::ObserveView(Arc::new(expanded)));
+            follow_roster(step, chain);
+        } else if view.height > observed.height {
+            step.record_lazily(ChainRecord::ObserveUnchangedView(expanded.get_stamp()));
+        }
+        self.receiver.handle_accepted_totals(step, view);
+        self.own_chain.handle_accepted_head(step, view.head.clone());
+    }
+
+    /// Takes a message of the member `from`.
+    pub fn handle_message(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        from: AccountId,
+        message: LightMessage,
+    ) {
+        if self.uplink.gateway() != Some(from) {
+            return;
+        }
+        let is_valid = match message {
+            LightMessage::Status { head, incoming } => {
+                self.uplink.handle_status();
+                for (payer, total) in incoming {
+                    self.receiver.handle_notice(step, payer, total);
+                }
+                self.own_chain.handle_gateway_head(step, chain, head)
+            }
+            LightMessage::Certified(head) => {
+                self.own_chain.handle_certified(step, chain, &mut self.uplink, &self.payer, head)
+            }
+            LightMessage::Notice { payer, total } => {
+                self.receiver.handle_notice(step, payer, total);
+                true
+            }
+            LightMessage::Reply(reply) => {
+                match reply.body {
+                    ReplyBody::Receipts(page) => {
+                        self.receiver.handle_page(step, chain, reply.source, page)
+                    }
+                    ReplyBody::Chain(items) => {
+                        self.own_chain.handle_page(step, chain, reply.source, items)
+                    }
+                }
+                true
+            }
+            _ => false,
+        };
+        if !is_valid {
+            self.uplink.change_gateway(step);
+        }
+    }
+
+    pub fn handle_signed(
+        &mut self,
+        step: &mut Step,
+        batch_builder: &mut BatchBuilder,
+        signed: SignedHeader,
+    ) {
+        self.payer.handle_signed(step, batch_builder, &self.uplink, signed);
+    }
+
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        batch_builder: &mut BatchBuilder,
+        committed: &mut Committed<'_>,
+    ) -> io::Result<()> {
+        self.uplink.advance(step);
+        self.receiver.advance(step, Some(&mut self.uplink));
+        self.own_chain.advance(step, &mut self.uplink, batch_builder);
+        if step.state().recovery().is_some() {
+            return Ok(());
+        }
+        // A refusal for lack of funds waits for the receipts that a gateway has just announced.
+        if !self.receiver.is_receiving(step) {
+            batch_builder.fail_payments(step);
+        }
+        self.payer.advance(step, chain, &mut self.uplink, batch_builder, committed)
+    }
+}

@@ -1,0 +1,79 @@
+//! Makes a light account's failures final through its chain.
+//!
+//! # The argument
+//!
+//! Any number of copies of a disk may run at once, so no disk decides that an id is never paid. A failure is
+//! only decided locally, and enters the history when a header that lists it is certified. A node builds a header
+//! only on a head whose payments and failures it all knows, and at most one child of that head is certified. So the
+//! chain has each id at most once, as a payment or as a failure.
+//!
+//! The list is not part of the header. One process builds a header, in one log entry with its list, and the list
+//! is archived with the header's digest under the account's own key. So a header has one authentic list.
+//! A skip lists nothing, because a seal may drop it.
+
+use std::io;
+
+use super::record::LightNodeRecord;
+use super::state::ListedFailure;
+use crate::api::Failure;
+use crate::history::{HistoryBody, HistoryRecord, HistoryStore, IdState};
+use crate::payments::failures::decide_failure;
+use crate::payments::record::PaymentsRecord;
+use crate::state::{QueueIndex, Stage};
+use crate::step::Step;
+
+/// The most failures that one header lists.
+const MAX_LIST_LENGTH: usize = 128;
+
+fn find_queue_index(step: &Step, id: &str) -> Option<QueueIndex> {
+    match step.state().outbox().find(&step.working.ids.get_queued_spelling(id))? {
+        (_, Stage::Queued(queue_index)) => Some(queue_index),
+        (_, Stage::Pending { .. }) => None,
+    }
+}
+
+/// Cancels the payments that have taken a cancelled id since, and ends the cancellations of all used ids.
+pub(super) fn resolve_cancellations(
+    step: &mut Step,
+    history: &mut dyn HistoryStore,
+) -> io::Result<()> {
+    for id in step.state().cancelled_ids().clone() {
+        if let Some(queue_index) = find_queue_index(step, &id) {
+            decide_failure(step, queue_index, Failure::Cancelled);
+        } else if step.working.ids.resolve_id(history, &mut id.clone())? == IdState::Unused {
+            continue;
+        }
+        step.record(LightNodeRecord::EndCancellation(id));
+    }
+    Ok(())
+}
+
+/// Returns the failures for the next header.
+pub(super) fn list_failures(step: &Step) -> Vec<ListedFailure> {
+    let state = step.state();
+    let payments = state.decided_failures().iter().map(|(queue_index, &failure)| {
+        ListedFailure::Payment(Box::new((*state.outbox().queue()[queue_index]).clone()), failure)
+    });
+    let ids = state.cancelled_ids().iter().cloned().map(ListedFailure::UnusedId);
+    ids.chain(payments).take(MAX_LIST_LENGTH).collect()
+}
+
+/// Adds `failures` to the history. Their header is certified, or the account can never pay again.
+pub(super) fn finish_listed_failures(step: &mut Step, failures: Vec<ListedFailure>) {
+    for listed in failures {
+        let (id, failure) = match &listed {
+            ListedFailure::Payment(payment, failure) => (payment.id().to_owned(), *failure),
+            ListedFailure::UnusedId(id) => (id.clone(), Failure::Cancelled),
+        };
+        match (find_queue_index(step, &id), listed) {
+            (Some(index), _) => step.record(PaymentsRecord::RepeatFailure(index, failure)),
+            (None, ListedFailure::UnusedId(id)) => step.record(PaymentsRecord::CancelId(id)),
+            (None, ListedFailure::Payment(payment, _)) => {
+                step.record(HistoryRecord::AppendHistory(HistoryBody::Failed(*payment, failure)))
+            }
+        }
+        if step.state().cancelled_ids().contains(&id) {
+            step.record(LightNodeRecord::EndCancellation(id));
+        }
+    }
+}
