@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts a fresh devnet in DIRECTORY, runs `kupari soak` on it with the other arguments, and stops
-# it. The data, the logs and the results stay. See docs/devnet.md.
+# it. The data, the logs and the results stay. See internals/benchmark.md.
 #
 # Usage: [MEMBERS=300] [SETTLEMENT_INTERVAL=1h] scripts/soak.sh DIRECTORY [--absence 2m ...]
 set -euo pipefail

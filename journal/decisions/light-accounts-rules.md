@@ -28,13 +28,13 @@ An aggregator takes the members' batches first, and puts those of light accounts
 
 ## Closing
 
-The owner key signs a `Leave` request, which anyone may submit. The ledger [seals](../../docs/seals.md) the chain and then releases the funds to the account's wallet, as it does for a
+The owner key signs a `Leave` request, which anyone may submit. The ledger [seals](../../internals/seals.md) the chain and then releases the funds to the account's wallet, as it does for a
 [member](../../docs/ledger.md#closing). That needs no member: without a quorum, the seal ends with the closing window. Later payments to the account are released too.
 The bond returns one closing window after the seal. A light account can also deposit, request a seal and submit a fraud proof with its node key.
 
 ## What a light node reads
 
-Its node key is a [credential](../../docs/ledger.md#access) for its own state, deposits and transactions, and for the names and keys of light accounts. Other calls answer 403 `forbidden`.
+Its node key is a [credential](../../internals/ledger.md#access) for its own state, deposits and transactions, and for the names and keys of light accounts. Other calls answer 403 `forbidden`.
 
 | Call | Returns |
 |---|---|

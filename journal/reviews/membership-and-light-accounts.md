@@ -15,7 +15,7 @@ After each rollback and at the end, they submitted the earlier ids again, and co
 | [Integration](../../docs/integrating.md), [recovery](../../docs/recovery.md) | An id is paid at most once, and never after a reported failure. A saved payment arrives. A payer that loses every disk gets its ids back. |
 | [API](../../docs/api.md) | Feeds are ordered, have exact totals, and agree between nodes. Saved and settled balances equal the clients' sums. |
 | [Membership](../../docs/membership.md) | An admitted member can pay at once. Receipts and backups from before a key replacement stay valid. No honest member is slashed. |
-| [Replication](../../docs/replication.md#voting-before-the-history-is-copied) | A node without the whole history never treats an old id as new. The loss of one more disk is no rollback. |
+| [Replication](../../internals/replication.md#voting-before-the-history-is-copied) | A node without the whole history never treats an old id as new. The loss of one more disk is no rollback. |
 | [Ledger](../../docs/ledger.md#wallets) | A redemption needs the owner and the issuer, and executes once for each member and id. |
 | [Light accounts](../decisions/light-accounts-rules.md) | The first two rows hold with lost, restored and copied disks. An account can spend what it has received. |
 
@@ -55,7 +55,7 @@ The verdicts come from reading. Changes that only follow a renamed type or a new
 
 | Change | Verdict |
 |---|---|
-| The devnet's checker lets a pending payment get a higher sequence number after a seal. | Justified by [seals](../../docs/seals.md). A new test shows that it needs both the seal and the status. |
+| The devnet's checker lets a pending payment get a higher sequence number after a seal. | Justified by [seals](../../internals/seals.md). A new test shows that it needs both the seal and the status. |
 | It accepts a range for a closed account's balance, and subtracts the bonds of admitted members. | Justified, and unchanged for other accounts. The bond comes from the ledger's answer, so a wrong opening bond would pass. |
 | `check_recovery` needs each send queue to be empty in one of ten samples of the last second, instead of at its end. | Justified, because periodic messages continue. The deadline is the same, but a backlog that returns within that second would pass. It now runs with windows of 1 and 16, which is stricter. |
 | The load tests and `window.rs` use the default window, which is now 16. | As strict for the default. The latency limits are unchanged, and random seeds still draw windows of 1 and 3. |

@@ -4,7 +4,7 @@
 //! links, disks and clients. [`Config::from_seed`] derives the topology, the tuning, the faults and
 //! the Byzantine members from one number, and [`run_simulation`] gives the same result for it every
 //! time. A run checks safety after every event while faults occur, then ends the faults and
-//! requires progress. `docs/testing.md` lists the checks.
+//! requires progress. `internals/testing.md` lists the checks.
 
 mod byzantine;
 mod checker;

@@ -1,4 +1,4 @@
-//! Keeps rollbacks within the fault model of `docs/architecture.md`.
+//! Keeps rollbacks within the fault model of `docs/fault-model.md`.
 
 use kupari_protocol::MemberState;
 use kupari_types::AccountId;
