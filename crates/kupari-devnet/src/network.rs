@@ -54,6 +54,8 @@ struct Shared {
     launcher: Launcher,
     /// As first read. Its pids and partition are out of date.
     manifest: Manifest,
+    /// The accounts of `manifest.light_hosts`.
+    hosted_accounts: Vec<manifest::Member>,
     membership: Arc<Membership>,
     http: reqwest::Client,
     ledger: LedgerClient,
@@ -88,6 +90,7 @@ impl Devnet {
                 None => {
                     name.starts_with("member-")
                         || name.starts_with(light::NAME_PREFIX)
+                        || name.starts_with(light::HOST_PREFIX)
                         || create::ENTRIES.contains(&&*name)
                 }
                 Some(_) => [HOSTS_DIRECTORY, LOAD_DIRECTORY].contains(&&*name),
@@ -116,12 +119,13 @@ impl Devnet {
         let membership = read_roster_file(&manifest.genesis_file, &membership)?;
         // A client holds one connection per node.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count()
-            + manifest.light_accounts.len();
+            + manifest.options.light_account_count;
         kupari_files::raise_open_file_limit(max_node_count as u64);
         Ok(Self(Arc::new(Shared {
             http: create_http_client(&TrustRoots::None)?,
             ledger: LedgerClient::new(&manifest.ledger.url, membership.clone())?,
             children: Mutex::default(),
+            hosted_accounts: manifest.list_hosted_accounts(),
             directory,
             launcher,
             manifest,
@@ -135,9 +139,11 @@ impl Devnet {
         directory: &Path,
         index: usize,
     ) -> anyhow::Result<(Vec<String>, String)> {
-        let Manifest { members, light_accounts, .. } = read_json(&directory.join(MANIFEST_FILE))?;
-        let member_count = members.len() + light_accounts.len();
-        let member = members.into_iter().chain(light_accounts).nth(index).with_context(|| {
+        let manifest: Manifest = read_json(&directory.join(MANIFEST_FILE))?;
+        let hosted_accounts = manifest.list_hosted_accounts();
+        let accounts = [manifest.members, manifest.light_accounts, hosted_accounts].concat();
+        let member_count = accounts.len();
+        let member = accounts.into_iter().nth(index).with_context(|| {
             format!("--member is {index}, but must be below the member count, {member_count}")
         })?;
         Ok((member.nodes.into_iter().map(|node| node.url).collect(), member.token))
@@ -219,7 +225,7 @@ impl Devnet {
     /// Returns the index of the member with `name`.
     pub fn find_member(&self, name: &str) -> Option<u16> {
         if let Some(number) = name.strip_prefix(light::NAME_PREFIX) {
-            return Some(self.0.manifest.light_accounts.get(number.parse::<usize>().ok()?)?.index);
+            return self.get_light_indexes().nth(number.parse().ok()?);
         }
         let account = self.membership().registry.find_account(name).filter(|it| !it.is_light())?;
         Some(account.0 as u16 - u16::from(account > self.membership().config.ledger_payee()))
@@ -311,9 +317,26 @@ impl Devnet {
         &self.get_server(node).url
     }
 
-    /// Returns the files and the pid of `node`.
+    /// Returns the files and the pid of `node`. The nodes of a light host share them.
     pub fn get_process(&self, node: NodeId) -> Process {
-        Process::for_node(self.directory(), self.get_name(node.member), node.replica)
+        match self.0.manifest.find_light_host(node.member) {
+            Some(number) => Process::for_light_host(self.directory(), number),
+            None => Process::for_node(self.directory(), self.get_name(node.member), node.replica),
+        }
+    }
+
+    /// Returns the pid of each of `nodes`. It asks once for consecutive nodes of one light host.
+    pub(crate) fn list_pids(&self, nodes: &[NodeId]) -> Vec<Option<u32>> {
+        let find_host = |node: &NodeId| self.0.manifest.find_light_host(node.member);
+        let groups = nodes.chunk_by(|left, right| {
+            find_host(left).is_some_and(|number| find_host(right) == Some(number))
+        });
+        groups.flat_map(|group| vec![self.get_process(group[0]).get_pid(); group.len()]).collect()
+    }
+
+    /// Returns whether a light host runs `node`.
+    pub(crate) fn is_hosted(&self, node: NodeId) -> bool {
+        self.0.manifest.find_light_host(node.member).is_some()
     }
 
     /// Returns a client of `node`.
@@ -338,9 +361,15 @@ impl Devnet {
     }
 
     fn collect_unexpected_exits(&self, manifest: &Manifest) -> Vec<NodeId> {
+        let find_server = |node: &NodeId| match manifest.find_light_host(node.member) {
+            // Its first account stands for a light host.
+            Some(number) => Some(&manifest.light_hosts[number])
+                .filter(|host| host.indexes.start == node.member)
+                .map(|host| &host.server),
+            None => manifest.find_account(node.member.into())?.nodes.get(usize::from(node.replica)),
+        };
         let has_exited = |node: &NodeId| {
-            let account = manifest.find_account(node.member.into());
-            account.and_then(|account| account.nodes.get(usize::from(node.replica))?.pid).is_some()
+            find_server(node).is_some_and(|server| server.pid.is_some())
                 && self.get_process(*node).get_pid().is_none()
         };
         let new_exits = self.list_nodes().into_iter().filter(has_exited);
@@ -348,7 +377,10 @@ impl Devnet {
     }
 
     fn get_member(&self, member: u16) -> &manifest::Member {
-        self.0.manifest.find_account(member.into()).expect("the member or light account exists")
+        let Shared { manifest, hosted_accounts, .. } = &*self.0;
+        let listed_count = manifest.members.len() + manifest.light_accounts.len();
+        let account = manifest.find_account(member.into());
+        account.unwrap_or_else(|| &hosted_accounts[usize::from(member) - listed_count])
     }
 
     fn get_server(&self, node: NodeId) -> &manifest::Server {
@@ -376,6 +408,9 @@ impl Devnet {
             for (node, replica) in member.nodes.iter_mut().zip(0..) {
                 node.pid = Process::for_node(self.directory(), &member.name, replica).get_pid();
             }
+        }
+        for (number, host) in manifest.light_hosts.iter_mut().enumerate() {
+            host.server.pid = Process::for_light_host(self.directory(), number).get_pid();
         }
         result.and(write_private_json(&self.directory().join(MANIFEST_FILE), &manifest))
     }

@@ -38,6 +38,7 @@ mod request_log;
 mod revocation;
 mod search;
 mod server;
+mod shared_listener;
 mod slots;
 mod statements;
 mod threads;
@@ -70,6 +71,7 @@ pub use self::deposits::LedgerAccess;
 use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
+pub(crate) use self::shared_listener::serve_nodes;
 use self::slots::count_anonymous_connections;
 use self::threads::ThreadLimit;
 pub use self::token::{Scope, TokenRecord, TokenSettings, create_token};
@@ -129,6 +131,36 @@ struct Api {
 type ApiState = axum::extract::State<Arc<Api>>;
 
 impl Api {
+    fn new(config: &ApiConfig, node: NodeHandle, environment: Environment) -> Self {
+        Self {
+            tokens: TokenSet::new(config.tokens.clone(), config.source_file.clone(), node.clone()),
+            node,
+            request_quota: Quota::new(
+                "api.max_requests_per_second",
+                config.max_requests_per_second.get(),
+            ),
+            row_quota: Quota::new(
+                "api.max_bulk_rows_per_second",
+                config.max_bulk_rows_per_second.get(),
+            ),
+            request_log: RequestLog::new(),
+            write_budget: MemoryBudget::new(WRITE_BUDGET_BYTES),
+            read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
+            event_budget: MemoryBudget::new(READ_BUDGET_BYTES),
+            event_calls: Pool::new(events::MAX_CALLS),
+            backlog_pages: ThreadLimit::new(events::MAX_BACKLOG_PAGES),
+            search_threads: ThreadLimit::new(search::MAX_THREADS),
+            receipt_threads: ThreadLimit::new(receipts::MAX_THREADS),
+            exports: Pool::new(statements::MAX_EXPORTS),
+            export_threads: Arc::new(Semaphore::new(2 * statements::MAX_EXPORTS)),
+            shared_status: Mutex::default(),
+            metrics: RequestMetrics::new(),
+            volumes: environment.volumes,
+            ledger: environment.ledger,
+            shutdown: environment.shutdown,
+        }
+    }
+
     /// Executes `request`, and fails with a retryable error if the core does not answer in time.
     async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let timeout = match request {
@@ -186,37 +218,9 @@ pub async fn serve_listener(
     if let Some(Err(error)) = config.tls.as_ref().map(TlsConfig::check_validity_period) {
         tracing::error!("clients will refuse the API's certificate: {error:#}");
     }
-    let api = Arc::new(Api {
-        tokens: TokenSet::new(config.tokens, config.source_file, node.clone()),
-        node,
-        request_quota: Quota::new(
-            "api.max_requests_per_second",
-            config.max_requests_per_second.get(),
-        ),
-        row_quota: Quota::new(
-            "api.max_bulk_rows_per_second",
-            config.max_bulk_rows_per_second.get(),
-        ),
-        request_log: RequestLog::new(),
-        write_budget: MemoryBudget::new(WRITE_BUDGET_BYTES),
-        read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
-        event_budget: MemoryBudget::new(READ_BUDGET_BYTES),
-        event_calls: Pool::new(events::MAX_CALLS),
-        backlog_pages: ThreadLimit::new(events::MAX_BACKLOG_PAGES),
-        search_threads: ThreadLimit::new(search::MAX_THREADS),
-        receipt_threads: ThreadLimit::new(receipts::MAX_THREADS),
-        exports: Pool::new(statements::MAX_EXPORTS),
-        export_threads: Arc::new(Semaphore::new(2 * statements::MAX_EXPORTS)),
-        shared_status: Mutex::default(),
-        metrics: RequestMetrics::new(),
-        volumes: environment.volumes,
-        ledger: environment.ledger,
-        shutdown: environment.shutdown,
-    });
+    let api = Arc::new(Api::new(&config, node, environment));
     let serve_router = |listener, tls_acceptor, max_connections, router: Router<Arc<Api>>| {
-        let router =
-            router.method_not_allowed_fallback(error::reject_method).fallback(error::reject_route);
-        let router = router.with_state(api.clone());
+        let router = bind_router(router, &api);
         server::accept_connections(listener, tls_acceptor, max_connections, router, api.clone())
     };
     let mut servers = vec![serve_router(
@@ -232,6 +236,12 @@ pub async fn serve_listener(
     }
     futures_util::future::join_all(servers).await;
     Ok(())
+}
+
+/// Adds the fallbacks to `router`, and gives its handlers `api`.
+fn bind_router(router: Router<Arc<Api>>, api: &Arc<Api>) -> Router {
+    let router = router.method_not_allowed_fallback(error::reject_method);
+    router.fallback(error::reject_route).with_state(api.clone())
 }
 
 fn create_monitoring_router() -> Router<Arc<Api>> {

@@ -16,5 +16,5 @@ pub mod storage;
 pub mod transport;
 
 pub use config::Config;
-pub use runtime::run_node;
+pub use runtime::{HostedAccount, LightHostConfig, run_light_host, run_node};
 pub use setup::{NetworkStamp, Setup, check_node_count_change};

@@ -2,6 +2,7 @@
 
 mod driver;
 mod entry_fetcher;
+mod light_host;
 mod light_links;
 mod read_queue;
 mod requeue;
@@ -27,6 +28,7 @@ use tracing::{error, info, warn};
 
 use self::driver::Driver;
 use self::entry_fetcher::{request_entry, serve_entry_requests};
+pub use self::light_host::{HostedAccount, LightHostConfig, run_light_host};
 use self::tasks::{PoolHandles, TaskPools};
 use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
@@ -35,7 +37,7 @@ use crate::http::{ApiConfig, Environment, Volume};
 use crate::setup::UnopenedAccountError;
 use crate::storage::{Identity, LagFlag, LockedDirectory, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, NodeId, Transport, bind_listener};
-use crate::{Config, Setup, http};
+use crate::{Config, NetworkStamp, Setup, http};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 const SETUP_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
@@ -127,6 +129,7 @@ async fn serve_until_signal(
         listener,
         gateway_listener,
         api_runtime: api_runtime.clone(),
+        log_runtime: None,
         ledger,
         routes,
         handle,
@@ -144,12 +147,13 @@ async fn serve_until_signal(
         shutdown.cancel();
         std::future::pending().await
     };
+    let run_core = async { Err(host.supervise_core(setup.verify_network()?).await) };
     // The core runs until the API is drained. Dropping it waits for the writes that it submitted.
     tokio::select! {
         biased;
         () = handle_signals => {}
         result = api => result??,
-        error = host.supervise_core() => return Err(error),
+        result = run_core => return result,
     }
     info!("stopped");
     Ok(())
@@ -180,6 +184,8 @@ struct Host {
     listener: Option<Arc<TcpListener>>,
     gateway_listener: Option<Arc<TcpListener>>,
     api_runtime: Handle,
+    /// Its blocking threads write the log. With `None`, the log has a thread of its own.
+    log_runtime: Option<Handle>,
     ledger: LedgerClient,
     routes: watch::Receiver<Routes>,
     handle: NodeHandle,
@@ -192,12 +198,8 @@ struct Host {
 }
 
 impl Host {
-    /// Runs one core after another. Returns only an error that an operator must fix.
-    async fn supervise_core(mut self) -> Error {
-        let stamp = match self.setup.verify_network() {
-            Ok(stamp) => stamp,
-            Err(error) => return error,
-        };
+    /// Runs one core after another, and stores `stamp` first. Returns only an error that an operator must fix.
+    async fn supervise_core(mut self, stamp: Option<NetworkStamp>) -> Error {
         let mut backoff = RESTART_BACKOFF;
         loop {
             let start = Instant::now();
@@ -301,10 +303,15 @@ fn is_lagging(status: &LocalStatus) -> bool {
     status.node.as_ref().is_none_or(|node| node.replication.waiting_on.is_some())
 }
 
-async fn report_lag(mut flag: LagFlag, status: watch::Receiver<LocalStatus>) {
+async fn report_lag(mut flag: LagFlag, mut status: watch::Receiver<LocalStatus>) {
     loop {
-        flag.set_raised(is_lagging(&status.borrow()));
+        let is_raised = is_lagging(&status.borrow_and_update());
+        flag.set_raised(is_raised);
         sleep(LAG_REPORT_INTERVAL).await;
+        // An idle node needs no timer. Raising the flag may fail, and is repeated.
+        if !is_raised && status.changed().await.is_err() {
+            return;
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Proofs that a quorum endorsed a header, or that the ledger executed it.
 
 mod ancestry;
+mod shared;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read, Write};
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::shared::SharedCertificates;
 use crate::crypto::{Endorsement, Signature, Signer};
 use crate::{Batch, Digest, Domain, Header, MemberSet, Membership, MerkleProof, MerkleTree};
 use crate::{Epoch, SignedHeader};
@@ -137,7 +139,9 @@ impl Certificate {
 
     fn verify_all(certificates: &[&Self], membership: &Membership) -> Result<(), CertificateError> {
         let mut items = BTreeMap::<Epoch, Vec<_>>::new();
-        for Self { root, epoch, signers, aggregate, ledger_signature } in certificates {
+        let (shared, mut unshared_digests) = (&membership.shared_certificates, Vec::new());
+        for certificate @ Self { root, epoch, signers, aggregate, ledger_signature } in certificates
+        {
             if let Some(signature) = ledger_signature {
                 let message = Self::get_ledger_message(membership, root);
                 if !membership.config.genesis().ledger_key.verify(&message, signature) {
@@ -157,12 +161,22 @@ impl Certificate {
                     return Err(CertificateError::NoQuorum { signer_count, quorum_size });
                 }
             }
+            if let Some(shared) = shared {
+                let digest = Digest::compute(Domain::Certificate, certificate);
+                if shared.contains(&digest) {
+                    continue;
+                }
+                unshared_digests.push(digest);
+            }
             let message = Self::get_epoch_message(membership, *epoch, root);
             items.entry(*epoch).or_default().push((signers, message, *aggregate));
         }
         let is_valid = (items.iter()).all(|(&epoch, items)| {
             membership.registry.get_epoch_verifier(epoch).verify_aggregates(items)
         });
+        if let Some(shared) = shared.as_ref().filter(|_| is_valid) {
+            unshared_digests.into_iter().for_each(|digest| shared.insert(digest));
+        }
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
     }
 }

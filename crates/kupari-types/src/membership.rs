@@ -17,6 +17,7 @@ pub use self::keys::{KeyChange, KeyVersion, MAX_KEY_VERSION, MAX_WRAPPED_SECRET_
 pub use self::latest::LatestMembership;
 pub use self::registry::AccountRegistry;
 pub use self::roster::{Epoch, Roster};
+use crate::certificate::SharedCertificates;
 use crate::crypto::{PublicKey, PublicKeys, Verifier};
 use crate::ledger::{AccountView, LedgerView};
 use crate::{AccountId, Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, MemberSet};
@@ -34,6 +35,7 @@ pub struct Membership {
     founders: Committee,
     founder_registry: AccountRegistry,
     roster: Arc<Roster>,
+    pub(crate) shared_certificates: Option<SharedCertificates>,
 }
 
 impl Membership {
@@ -79,6 +81,7 @@ impl Membership {
             committee,
             founders,
             roster: Arc::default(),
+            shared_certificates: None,
         })
     }
 
@@ -113,6 +116,12 @@ impl Membership {
             .with_admitted(self.roster.admitted())
             .with_key_changes(self.roster.key_changes());
         Self { registry, founder_registry, ..self.clone() }
+    }
+
+    /// Makes this membership and all that derive from it check the aggregate of each certificate only once.
+    #[must_use]
+    pub fn with_shared_certificates(self) -> Self {
+        Self { shared_certificates: Some(SharedCertificates::default()), ..self }
     }
 
     /// Returns the membership of the genesis file.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use kupari_client::api::LATEST_CURSOR;
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::ledger::api::{AccountList, Status};
@@ -34,7 +34,7 @@ pub(super) async fn create_session(
         if is_running && !devnet.is_external(member) { read_position(router).await } else { None }
     });
     let (cursors, balances): (Vec<_>, Vec<_>) =
-        join_all(positions).await.into_iter().map(Option::unzip).unzip();
+        crate::join_bounded(positions).await.into_iter().map(Option::unzip).unzip();
     ensure!(cursors.iter().any(Option::is_some), "no member answers; see kupari devnet status");
     let (workload, ids) = match &options.load {
         Load::Generated(workload_options) => {
@@ -109,6 +109,7 @@ async fn check_unused_ids(
     id_prefix: &str,
 ) -> anyhow::Result<()> {
     const SAMPLE_COUNT: usize = 8;
+    const MAX_CHECKED_PAYER_COUNT: usize = 1_024;
     let max_length = MAX_ID_BYTES - u32::MAX.to_string().len();
     ensure!(id_prefix.len() <= max_length, "the id prefix is longer than {max_length} bytes");
     let mut first_indexes = BTreeMap::<usize, Vec<usize>>::new();
@@ -119,7 +120,8 @@ async fn check_unused_ids(
         }
     }
     first_indexes.retain(|&payer, _| balances[payer].is_some());
-    let checks = first_indexes.into_iter().map(|(payer, indexes)| async move {
+    // The first payers suffice, and each needs a connection.
+    let checks = first_indexes.into_iter().take(MAX_CHECKED_PAYER_COUNT).map(|(payer, indexes)| async move {
         for id in indexes.into_iter().map(|index| format!("{id_prefix}{index}")) {
             if let Some(Ok(_)) = routers[payer].try_call(RETRY_TIMEOUT, |node| node.get_payment(&id)).await {
                 bail!(

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use kupari_client::api::ErrorCode;
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use crate::NodeState;
 use crate::checker::get_settled_funds;
 use crate::history::History;
 use crate::outcome::Outcomes;
+use crate::{NodeState, join_bounded};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After this time without progress, the drain asks whether any is still possible.
@@ -22,6 +21,8 @@ const SAMPLE_COUNT: usize = 1_000;
 /// A checkpoint must be included within this many blocks, or within [`MIN_SETTLEMENT_TIMEOUT`].
 const MAX_INCLUSION_BLOCKS: u32 = 10;
 const MIN_SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Keeps the ledger from sending its whole view all the time.
+const VIEW_TIME_PER_ACCOUNT: Duration = Duration::from_micros(100);
 /// This many blocks after a checkpoint should have matured, another member is asked to settle.
 const SETTLEMENT_RETRY_BLOCKS: u64 = 4;
 
@@ -76,7 +77,7 @@ pub(super) async fn record_final_state(
     // Left in the queue, these would be paid out of the next run's funds.
     record_statuses(session, unfunded, true).await;
     record_statuses(session, unfinished.into_iter().take(SAMPLE_COUNT).collect(), false).await;
-    join_all(responsive_members.iter().map(|&member| record_balance(session, member))).await;
+    join_bounded(responsive_members.iter().map(|&member| record_balance(session, member))).await;
     if should_settle {
         let settlers =
             responsive_members.iter().filter(|it| !session.devnet.get_light_indexes().contains(it));
@@ -99,7 +100,7 @@ async fn record_availability(session: &Session) -> anyhow::Result<Vec<u16>> {
     let devnet = &session.devnet;
     let is_partitioned = !devnet.read_partition()?.is_empty();
     let members = (0..devnet.account_count() as u16).filter(|&member| !devnet.is_external(member));
-    let states = join_all(members.map(|member| async move {
+    let states = join_bounded(members.map(|member| async move {
         (member, devnet.probe_nodes(&devnet.list_member_nodes(member)).await)
     }));
     let (mut available, mut impaired) = (Vec::new(), Vec::new());
@@ -115,7 +116,7 @@ async fn record_availability(session: &Session) -> anyhow::Result<Vec<u16>> {
     let has_quorum =
         available.iter().filter(is_member).count() >= devnet.membership().committee.quorum_size();
     for (history, member) in session.lock_history().members.iter_mut().zip(0..) {
-        history.is_available = has_quorum && available.contains(&member);
+        history.is_available = has_quorum && available.binary_search(&member).is_ok();
     }
     Ok([available, impaired].concat())
 }
@@ -192,7 +193,8 @@ async fn settle_payments(session: &Session, members: &[u16]) {
             request_height =
                 accounts.height + parameters.challenge_window_blocks + SETTLEMENT_RETRY_BLOCKS;
         }
-        sleep(block_interval.min(Duration::from_millis(250))).await;
+        let delay = Duration::from_millis(250) + VIEW_TIME_PER_ACCOUNT * accounts.data.len() as u32;
+        sleep(block_interval.min(delay)).await;
         accounts = devnet.get_accounts().await.unwrap_or(accounts);
     }
     let mut history = session.lock_history();

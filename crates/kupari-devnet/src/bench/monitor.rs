@@ -145,12 +145,14 @@ impl Sampler {
 
     fn sample(&mut self, time_us: u64) {
         let devnet = &self.session.devnet;
-        let find_pid = |node| Some((node, Pid::from_u32(devnet.get_process(node).get_pid()?)));
-        let nodes: Vec<(NodeId, Pid)> =
-            devnet.list_nodes().into_iter().filter_map(find_pid).collect();
+        let nodes = devnet.list_nodes();
+        let nodes = nodes.iter().zip(devnet.list_pids(&nodes));
+        let nodes =
+            Vec::from_iter(nodes.filter_map(|(&node, pid)| Some((node, Pid::from_u32(pid?)))));
         let ledger_pid = devnet.get_ledger_process().get_pid().map(Pid::from_u32);
-        let pids: Vec<Pid> =
+        let mut pids: Vec<Pid> =
             nodes.iter().map(|node| node.1).chain(ledger_pid).chain([get_own_pid()]).collect();
+        pids.dedup();
         let details = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, details);
 
@@ -169,6 +171,9 @@ impl Sampler {
         for (node, pid) in nodes {
             let Some(process) = self.system.process(pid) else { continue };
             is_online[usize::from(node.member)] |= process.status() != ProcessStatus::Stop;
+            if devnet.is_hosted(node) {
+                continue;
+            }
             let peak = self.peak_memory_by_node.entry(node).or_default();
             *peak = process.memory().max(*peak);
             node_memories.push((process.memory(), node));

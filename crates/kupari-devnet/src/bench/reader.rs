@@ -13,16 +13,17 @@ use crate::history::{Arrival, MissingRange, Origin, hash_reference};
 const PAGE_LIMIT: u32 = 5_000;
 /// A short wait bounds the time in which a paused node goes unnoticed.
 const POLL_WAIT: Duration = Duration::from_millis(500);
+/// A light account has no other node to turn to, and thousands of them are idle.
+const LIGHT_POLL_WAIT: Duration = Duration::from_secs(20);
 
 /// Records the events after `cursor`, or all of them if the member did not answer before the run.
 pub(super) async fn read_events(session: Arc<Session>, member: u16, mut cursor: Option<String>) {
     let reader = Reader { session: &session, member, includes_earlier_events: cursor.is_none() };
+    let is_light = session.devnet.get_light_indexes().contains(&member);
+    let wait = if is_light { LIGHT_POLL_WAIT } else { POLL_WAIT };
     loop {
         let router = session.get_router(member);
-        match router
-            .call(POLL_WAIT, |node| node.get_events(cursor.as_deref(), PAGE_LIMIT, POLL_WAIT))
-            .await
-        {
+        match router.call(wait, |node| node.get_events(cursor.as_deref(), PAGE_LIMIT, wait)).await {
             Ok(page) => {
                 let time_us = session.get_time_us();
                 page.data.into_iter().for_each(|event| reader.record_event(event.data, time_us));

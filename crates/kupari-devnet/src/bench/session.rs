@@ -15,6 +15,8 @@ use crate::{Devnet, Workload};
 
 /// Lets the readers connect before the first payment.
 const START_DELAY: Duration = Duration::from_millis(300);
+/// What the reader of each light account adds to that.
+const CONNECTION_TIME: Duration = Duration::from_micros(200);
 const MAX_UNEXPECTED_RESPONSE_COUNT: usize = 1_000;
 
 pub(super) struct Session {
@@ -70,7 +72,8 @@ impl Session {
     pub fn schedule_start(&mut self) {
         // Grouping the payments by payer must end before the first is due.
         let preparation_time = Duration::from_nanos(20 * self.workload.payments().len() as u64);
-        self.start = Instant::now() + START_DELAY + preparation_time;
+        let connection_time = CONNECTION_TIME * self.devnet.get_light_indexes().len() as u32;
+        self.start = Instant::now() + START_DELAY + preparation_time + connection_time;
     }
 
     pub fn get_time_us(&self) -> u64 {

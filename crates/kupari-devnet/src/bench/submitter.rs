@@ -15,7 +15,7 @@ use super::session::Session;
 const MAX_BULK_PAYMENTS: usize = 2_000;
 /// A payer whose calls would be larger on average calls more often, so that it can catch up.
 const MAX_MEAN_BULK_PAYMENTS: f64 = 1_500.0;
-/// Above this rate, bulk calls keep the calls of all payers together below it.
+/// Above this rate, bulk calls keep the calls of all members together below it.
 const MAX_CALLS_PER_SECOND: f64 = 10_000.0;
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 const QUEUE_FULL_DELAY: Duration = Duration::from_millis(100);
@@ -65,7 +65,7 @@ pub(super) fn spawn_submitters(
     let duration = session.workload.get_duration().max(Duration::from_secs(1));
     let rate = payments.len() as f64 / duration.as_secs_f64();
     let shared_interval =
-        Duration::from_secs_f64(session.routers.len() as f64 / MAX_CALLS_PER_SECOND);
+        Duration::from_secs_f64(session.devnet.member_count() as f64 / MAX_CALLS_PER_SECOND);
     let (call_interval, max_call_size, max_concurrent_calls) = match mode {
         CallMode::Single => (Duration::ZERO, 1, 512),
         _ if rate <= MAX_CALLS_PER_SECOND => (MIN_CALL_INTERVAL, MAX_BULK_PAYMENTS, 16),

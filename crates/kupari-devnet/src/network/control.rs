@@ -119,17 +119,22 @@ impl Devnet {
             let host = self.get_server(node).host.as_deref().unwrap_or_default();
             anyhow::bail!("node {node} runs on host {host}; run the command there");
         }
-        Ok(nodes.iter().map(|&node| self.get_process(node)).collect())
+        Ok(self.list_distinct_processes(nodes.iter().copied()))
+    }
+
+    fn list_distinct_processes(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<Process> {
+        let mut processes = Vec::from_iter(nodes.map(|node| self.get_process(node)));
+        processes.dedup();
+        processes
     }
 
     /// Includes the nodes of external members, which a test may have started.
     pub(crate) fn list_all_processes(&self) -> Vec<Process> {
         let nodes =
             (0..self.account_count() as u16).flat_map(|member| self.list_member_nodes(member));
-        nodes
-            .map(|node| self.get_process(node))
-            .chain([self.get_ledger_process(), self.get_mirror_process()])
-            .collect()
+        let mut processes = self.list_distinct_processes(nodes);
+        processes.extend([self.get_ledger_process(), self.get_mirror_process()]);
+        processes
     }
 
     pub(super) fn start_processes(&self, processes: &[Process]) -> anyhow::Result<()> {

@@ -4,6 +4,8 @@
 //! [`assemble_network`] makes the genesis file and the address book of them. With a layout, a key
 //! is written only to the directories of the hosts that sign with it.
 
+mod light_accounts;
+
 use std::fs::{self, DirBuilder};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -19,11 +21,9 @@ use kupari_files::{
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::{LightRecord, get_min_light_bond};
 use kupari_types::{Genesis, Membership};
 use serde::Serialize;
 
-use super::light::{APPLICATIONS_FILE, NAME_PREFIX};
 use super::manifest::{MANIFEST_FILE, Manifest, Member, Server};
 use super::process::DATA_DIRECTORY;
 use super::{DENY_FILE, DevnetOptions, Layout, Process, ports};
@@ -38,8 +38,6 @@ pub(super) const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
 pub(super) const ENTRIES: [&str; 5] =
     [GENESIS_FILE, ADDRESS_BOOK_FILE, MANIFEST_FILE, "ledger", "ledger-mirror"];
 const LOOPBACK_HOST: &str = "127.0.0.1";
-/// The gateways in a light node's configuration.
-const MAX_GATEWAY_COUNT: usize = 32;
 const BOND: u64 = 100_000_000;
 /// Key generation waits for a disk sync per key, so more threads than cores help.
 const THREAD_COUNT: usize = 32;
@@ -76,11 +74,12 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
 
     let gateways = creator.list_gateways(&members)?;
     let light_ports = light_ports.start + gateways.len() as u16..light_ports.end;
-    let light_accounts =
+    let (light_accounts, light_hosts) =
         creator.create_light_accounts(light_ports, &membership, &ledger.url, &gateways)?;
 
     let manifest = Manifest {
         light_accounts,
+        light_hosts,
         gateways,
         ledger,
         ledger_mirror: Some(mirror),
@@ -132,7 +131,7 @@ pub(super) fn create_added_member(
 }
 
 /// Returns all ports, and those of each member. The ledger has the first. Then each node has an
-/// API port and a peer port. With light accounts, each node then has a gateway port, and each account an API
+/// API port and a peer port. With light accounts, each node then has a gateway port, and each light process an API
 /// port. The mirror has the last.
 fn assign_ports(
     root: &Path,
@@ -142,10 +141,11 @@ fn assign_ports(
     for member in 0..options.member_count {
         offsets.push(offsets[member] + 2 * u16::from(options.get_replica_count(member)));
     }
-    let light_port_count = match options.light_account_count as u16 {
-        0 => 0,
-        count => count + offsets[options.member_count] / 2,
-    };
+    let light_port_count =
+        match options.count_light_processes() + options.list_hosted_numbers().len() {
+            0 => 0,
+            count => count as u16 + offsets[options.member_count] / 2,
+        };
     let port_count = offsets[options.member_count] + light_port_count + 1;
     let ports = match options.layout {
         None => ports::allocate_ports(root, port_count.into())?,
@@ -264,64 +264,6 @@ impl Creator<'_> {
         let Some((_, first_port)) = self.gateway_ports else { return Ok(Vec::new()) };
         let nodes = members.iter().flat_map(|member| &member.nodes).zip(first_port..);
         nodes.map(|(node, port)| format_address(node.host.as_deref(), port).parse()).collect()
-    }
-
-    /// Also writes their applications, for the ledger's host.
-    fn create_light_accounts(
-        &self,
-        ports: Range<u16>,
-        membership: &Membership,
-        ledger_url: &str,
-        gateways: &[Address],
-    ) -> anyhow::Result<Vec<Member>> {
-        let create_account = |&(number, port): &(u16, u16)| {
-            let (name, index) =
-                (format!("{NAME_PREFIX}{number}"), self.options.member_count as u16 + number);
-            let (root, host) = (
-                self.options.refer_to_root(self.root, "../.."),
-                self.options.find_host(NodeId::new(index, 0)),
-            );
-            let (key_file, (token, token_record)) =
-                (format!("{name}/node.key"), create_token("devnet", Scope::Admin));
-            let rotated = gateways
-                .iter()
-                .cycle()
-                .skip(usize::from(number) * MAX_GATEWAY_COUNT % gateways.len());
-            let gateways = rotated.take(gateways.len().min(MAX_GATEWAY_COUNT)).cloned().collect();
-            let mut config =
-                kupari_node::Config::for_light_node(name.clone(), ledger_url.to_owned(), gateways);
-            (config.genesis_file, config.key_file) =
-                (root.join(GENESIS_FILE), root.join(&key_file));
-            (config.api.listen_address, config.api.allow_plaintext) =
-                (get_listen_address(host, port), host.is_some());
-            config.api.tokens.push(token_record);
-            let directory = self.options.resolve_directory(self.root, host);
-            let locate_process = |directory: &Path| Process::for_node(directory, &name, 0);
-            let nodes =
-                vec![create_server(&directory, self.options, locate_process, host, port, &config)?];
-            let keys = self.create_shared_key(&nodes, &key_file)?;
-            let owner_keys = self.create_shared_key(&nodes, &format!("{name}/owner.key"))?;
-            let record = LightRecord {
-                name: name.clone(),
-                signing_key: keys.get_public_key(),
-                owner_key: owner_keys.get_public_key(),
-                deposit_minor: self.options.get_deposit(index),
-                bond_minor: get_min_light_bond(membership.config.genesis()),
-            };
-            let key_file = self.options.refer_to_root(self.root, "").join(key_file);
-            let account = Member { index, name, token, key_file, nodes, added_ports: None };
-            self.write_stamps(&account, membership)?;
-            anyhow::Ok((account, record.sign(membership, &keys, &owner_keys)))
-        };
-        let results = map_in_parallel(&Vec::from_iter((0..).zip(ports)), create_account);
-        let (accounts, applications): (Vec<_>, Vec<_>) =
-            results.into_iter().collect::<anyhow::Result<_>>()?;
-        if !applications.is_empty() {
-            let directory =
-                self.options.resolve_directory(self.root, self.options.get_ledger_host());
-            write_json(&directory.join(APPLICATIONS_FILE), &applications)?;
-        }
-        Ok(accounts)
     }
 
     fn create_member(

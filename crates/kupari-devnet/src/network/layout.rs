@@ -23,6 +23,9 @@ pub struct Layout {
     pub mirror_host: Option<String>,
     /// The hosts of each site, as names or IPv4 addresses.
     pub sites: Vec<Vec<String>>,
+    /// The hosts of the light accounts. Without any, those of `sites` run them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub light_machines: Vec<String>,
     /// The start of a range with two ports for the ledger and for each node. No lease is taken:
     /// the machine that creates the network cannot see the ports of the hosts.
     pub first_port: u16,
@@ -46,8 +49,18 @@ impl Layout {
             .flatten()
             .chain([&self.ledger_host])
             .chain(&self.mirror_host)
+            .chain(&self.light_machines)
             .map(String::as_str)
             .collect()
+    }
+
+    /// Returns the host of the light process or the light host with this `number`.
+    pub(super) fn find_light_machine(&self, number: usize) -> &str {
+        let hosts = match self.light_machines.is_empty() {
+            true => Vec::from_iter(self.sites.iter().flatten()),
+            false => Vec::from_iter(&self.light_machines),
+        };
+        hosts[number % hosts.len()]
     }
 
     /// Checks that each site can keep the `replica_count` nodes of a member apart.
@@ -98,6 +111,7 @@ mod tests {
         Layout {
             ledger_host: "ledger.example".into(),
             mirror_host: None,
+            light_machines: Vec::new(),
             sites,
             first_port: 10_000,
         }

@@ -1,6 +1,7 @@
 //! A devnet's light accounts, which the issuer opens in its first blocks.
 //!
-//! Their indexes follow the members', and each has one node.
+//! Their indexes follow the members', and each has one node. The first ones have a process of their own, and
+//! light hosts run the others.
 
 use std::ops::Range;
 
@@ -17,11 +18,12 @@ use super::create::LEDGER_KEY_FILE;
 /// Exists on the ledger's host until the accounts are open.
 pub(super) const APPLICATIONS_FILE: &str = "ledger/light-applications.json";
 pub(super) const NAME_PREFIX: &str = "firm-";
+pub(super) const HOST_PREFIX: &str = "light-host-";
 
 impl Devnet {
     /// Returns the number of members and light accounts.
     pub fn account_count(&self) -> usize {
-        self.member_count() + self.0.manifest.light_accounts.len()
+        self.member_count() + self.options().light_account_count
     }
 
     /// Returns the indexes of the light accounts.
@@ -56,12 +58,28 @@ impl Devnet {
         let applications: Vec<LightApplication> = read_json(&path)?;
         let keys = read_key_file(&self.directory().join(LEDGER_KEY_FILE))?;
         let timeout = self.get_startup_timeout() + 2 * self.options().block_interval;
-        for chunk in applications.chunks(MAX_OPENINGS_PER_TRANSACTION) {
-            let (issuer, transaction) = (
-                Sender::Member(AccountId::ISSUER, &keys),
-                Transaction::OpenLightAccounts(chunk.into()),
-            );
-            let result = self.ledger().execute_transaction(issuer, &transaction, timeout).await;
+        let (ledger, issuer) = (self.ledger(), Sender::Member(AccountId::ISSUER, &keys));
+        let chunks = applications.chunks(MAX_OPENINGS_PER_TRANSACTION);
+        let transactions =
+            Vec::from_iter(chunks.map(|it| Transaction::OpenLightAccounts(it.into())));
+        // The ledger executes queued openings in order of arrival, so they can share a block.
+        let mut statuses = Vec::new();
+        for transaction in &transactions {
+            let Ok(status) = ledger.submit_transaction(issuer, transaction).await else { break };
+            statuses.push(status);
+        }
+        let mut statuses = statuses.into_iter();
+        for transaction in &transactions {
+            if let Some(status) = statuses.next()
+                && let Ok(Ok(_)) = tokio::time::timeout(
+                    timeout,
+                    ledger.wait_for_execution(issuer, transaction, status),
+                )
+                .await
+            {
+                continue;
+            }
+            let result = ledger.execute_transaction(issuer, transaction, timeout).await;
             result.context("cannot open the light accounts")?;
         }
         Ok(std::fs::remove_file(path)?)

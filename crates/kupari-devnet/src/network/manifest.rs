@@ -8,6 +8,7 @@ use kupari_files::read_json;
 use serde::{Deserialize, Serialize};
 
 use super::DevnetOptions;
+use super::light::NAME_PREFIX;
 use crate::{NodeId, Target};
 
 pub(super) const MANIFEST_FILE: &str = "devnet.json";
@@ -21,6 +22,9 @@ pub(super) struct Manifest {
     pub members: Vec<Member>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub light_accounts: Vec<Member>,
+    /// The processes of the accounts after `light_accounts`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub light_hosts: Vec<LightHost>,
     /// The addresses that light nodes dial.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<kupari_files::Address>,
@@ -50,6 +54,16 @@ pub(super) struct Member {
     /// The ports of a member that was added after the devnet's were leased.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_ports: Option<Range<u16>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LightHost {
+    /// The URL of an account is that of `server`, followed by its name.
+    #[serde(flatten)]
+    pub server: Server,
+    pub indexes: Range<u16>,
+    /// In the order of `indexes`. Empty in the directory of another machine.
+    pub tokens: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,13 +98,38 @@ impl Manifest {
             paths.push(&mut member.key_file);
             paths.extend(member.nodes.iter_mut().flat_map(Server::list_paths));
         }
+        paths.extend(manifest.light_hosts.iter_mut().flat_map(|host| host.server.list_paths()));
         for path in paths {
             *path = directory.join(path.strip_prefix(&origin)?);
         }
         Ok(manifest)
     }
 
-    /// Returns the member or light account with `index`.
+    /// Returns the number of the light host of the account with `index`, unless that has its own processes.
+    pub fn find_light_host(&self, index: u16) -> Option<usize> {
+        self.light_hosts.iter().position(|host| host.indexes.contains(&index))
+    }
+
+    /// Returns the accounts of the light hosts, in index order.
+    pub fn list_hosted_accounts(&self) -> Vec<Member> {
+        let mut accounts = Vec::new();
+        for LightHost { server, indexes, tokens } in &self.light_hosts {
+            accounts.extend(indexes.clone().enumerate().map(|(offset, index)| {
+                let name = format!("{NAME_PREFIX}{}", usize::from(index) - self.members.len());
+                Member {
+                    index,
+                    token: tokens.get(offset).cloned().unwrap_or_default(),
+                    key_file: PathBuf::new(),
+                    nodes: vec![Server { url: format!("{}/{name}", server.url), ..server.clone() }],
+                    added_ports: None,
+                    name,
+                }
+            }));
+        }
+        accounts
+    }
+
+    /// Returns the member or light account with `index`, unless a light host runs it.
     pub fn find_account(&self, index: usize) -> Option<&Member> {
         self.members.get(index).or_else(|| self.light_accounts.get(index - self.members.len()))
     }
@@ -101,6 +140,11 @@ impl Manifest {
         for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
             if member.nodes.iter().all(|node| node.host != manifest.local_host) {
                 member.token.clear();
+            }
+        }
+        for light_host in &mut manifest.light_hosts {
+            if light_host.server.host != manifest.local_host {
+                light_host.tokens.clear();
             }
         }
         manifest

@@ -56,6 +56,9 @@ impl Devnet {
         self.update(|manifest| {
             manifest.members.push(member);
             manifest.light_accounts.iter_mut().for_each(|account| account.index += 1);
+            for host in &mut manifest.light_hosts {
+                host.indexes = host.indexes.start + 1..host.indexes.end + 1;
+            }
             Ok(())
         })?;
         let devnet = self.reopen()?;

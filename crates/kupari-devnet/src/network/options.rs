@@ -1,5 +1,6 @@
 //! The parameters of a devnet.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,8 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::Layout;
 use crate::NodeId;
 
-/// Each has a port, and a machine has about this many below the ephemeral ones.
-const MAX_LIGHT_ACCOUNT_COUNT: usize = 20_000;
+/// The indexes of all accounts have 16 bits.
+const MAX_LIGHT_ACCOUNT_COUNT: usize = 60_000;
+const DEFAULT_LIGHT_PROCESS_COUNT: usize = 500;
+/// Each has a port.
+const MAX_LIGHT_PROCESS_COUNT: usize = 5_000;
+/// A light host needs about ten open files per account.
+const MAX_HOSTED_ACCOUNT_COUNT: usize = 1_000;
 
 /// What defines a devnet. None of it can change later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +28,9 @@ pub struct DevnetOptions {
     /// The number of light accounts. Unless it is 0, every member's node is a gateway.
     #[serde(default)]
     pub light_account_count: usize,
+    /// How many light accounts have a process of their own. Light hosts run the later ones. With `None`, 500.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub light_process_count: Option<usize>,
     /// The number of nodes per member. With `None`, even members have 3 and odd members 2.
     pub replica_count: Option<u8>,
     /// The unit of every amount.
@@ -53,6 +62,7 @@ impl DevnetOptions {
         Self {
             member_count,
             light_account_count: 0,
+            light_process_count: None,
             replica_count: None,
             currency: Currency::DEFAULT,
             // Enough for hours of any generated workload at 100,000 payments/s.
@@ -70,6 +80,26 @@ impl DevnetOptions {
 
     pub(super) fn get_replica_count(&self, member: usize) -> u8 {
         self.replica_count.unwrap_or(if member.is_multiple_of(2) { 3 } else { 2 })
+    }
+
+    pub(super) fn count_light_processes(&self) -> usize {
+        self.light_account_count
+            .min(self.light_process_count.unwrap_or(DEFAULT_LIGHT_PROCESS_COUNT))
+    }
+
+    /// Returns the numbers of the accounts of each light host. Every light machine gets as many hosts.
+    pub(super) fn list_hosted_numbers(&self) -> Vec<Range<usize>> {
+        let first = self.count_light_processes();
+        let count = self.light_account_count - first;
+        let machine_count = self.layout.as_ref().map_or(0, |layout| layout.light_machines.len());
+        let host_count = count.div_ceil(MAX_HOSTED_ACCOUNT_COUNT);
+        let host_count = host_count.next_multiple_of(machine_count.max(1)).min(count);
+        let get_start = |host: usize| first + count * host / host_count;
+        (0..host_count).map(|host| get_start(host)..get_start(host + 1)).collect()
+    }
+
+    pub(super) fn find_light_machine(&self, number: usize) -> Option<&str> {
+        Some(self.layout.as_ref()?.find_light_machine(number))
     }
 
     pub(super) fn get_mirror_host(&self) -> Option<&str> {
@@ -140,6 +170,11 @@ impl DevnetOptions {
             self.light_account_count <= MAX_LIGHT_ACCOUNT_COUNT,
             "the light account count is {}, but must be at most {MAX_LIGHT_ACCOUNT_COUNT}",
             self.light_account_count
+        );
+        ensure!(
+            self.count_light_processes() <= MAX_LIGHT_PROCESS_COUNT,
+            "the light process count is {}, but must be at most {MAX_LIGHT_PROCESS_COUNT}",
+            self.count_light_processes()
         );
         self.layout.iter().try_for_each(|layout| layout.validate(replica_count))?;
         self.compute_parameters().map(drop)

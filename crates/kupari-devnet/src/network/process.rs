@@ -31,7 +31,7 @@ pub struct Launcher {
 }
 
 /// The directory of a node, the ledger or its mirror, and the process that may run in it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Process {
     /// The `kupari` command and subcommand that run this server.
     pub(super) command: [&'static str; 2],
@@ -50,6 +50,11 @@ impl Process {
     pub(super) fn for_node(network_directory: &Path, account_name: &str, replica: u8) -> Self {
         let name = format!("{account_name}/node-{replica}");
         Self { command: ["node", "run"], directory: network_directory.join(name) }
+    }
+
+    pub(super) fn for_light_host(network_directory: &Path, number: usize) -> Self {
+        let name = format!("{}{number}", super::light::HOST_PREFIX);
+        Self { command: ["node", "host"], directory: network_directory.join(name) }
     }
 
     /// Returns the configuration file.

@@ -73,7 +73,7 @@ impl Devnet {
                 Err(_) => NodeState::Unresponsive,
             }
         };
-        join_all(nodes.iter().map(|&node| probe_node(node))).await
+        crate::join_bounded(nodes.iter().map(|&node| probe_node(node))).await
     }
 
     /// Waits until each of `nodes` has been ready, or has only held its payments after a rollback.
@@ -136,7 +136,8 @@ impl Devnet {
     }
 
     pub(super) fn get_startup_timeout(&self) -> Duration {
-        Duration::from_secs(60) + Duration::from_millis(200) * self.list_nodes().len() as u32
+        let get_share_ms = |node| if self.is_hosted(node) { 10 } else { 200 };
+        Duration::from_millis(60_000 + self.list_nodes().into_iter().map(get_share_ms).sum::<u64>())
     }
 
     /// Waits until `nodes` answer, and so have installed their handlers for SIGHUP.
@@ -211,8 +212,8 @@ impl Devnet {
             } else if start.elapsed() >= timeout {
                 bail!("{} nodes are not ready:{}", nodes.len(), describe_states(&nodes_by_state));
             }
-            // Probes take CPU time from the nodes that start: at most 2,000 per second.
-            tokio::time::sleep(Duration::from_millis(25 + nodes.len() as u64 / 2)).await;
+            // Probes take CPU time from the nodes that start: at most 2,000 per second, or one round in 2 s.
+            tokio::time::sleep(Duration::from_millis(25 + nodes.len().min(4_000) as u64 / 2)).await;
         }
     }
 }

@@ -40,8 +40,13 @@ pub(super) struct GroupSamples<'a> {
 
 impl<'a> GroupSamples<'a> {
     pub fn new(groups: &'a [MemberGroup], member_count: usize) -> Self {
-        let find_group = |member| groups.iter().position(|group| group.members.contains(&member));
-        let group_indexes = (0..member_count as u16).map(find_group).collect();
+        let mut group_indexes = vec![None; member_count];
+        for (index, group) in groups.iter().enumerate() {
+            group
+                .members
+                .iter()
+                .for_each(|&member| group_indexes[usize::from(member)] = Some(index));
+        }
         Self { groups, group_indexes, samples_us: vec![Default::default(); groups.len()] }
     }
 

@@ -143,6 +143,10 @@ struct NetworkArgs {
     /// The number of light accounts, whose indexes follow the members' [default: 0].
     #[arg(long, value_name = "N")]
     light_accounts: Option<usize>,
+    /// How many of the light accounts have a process of their own. Light hosts run the others, up to
+    /// 1,000 in one process [default: 500].
+    #[arg(long, value_name = "N")]
+    light_processes: Option<usize>,
     /// Nodes per member [default: 3 for even members, 2 for odd ones].
     #[arg(long, value_name = "K")]
     replicas: Option<u8>,
@@ -177,6 +181,9 @@ struct NetworkArgs {
     /// The host of the ledger's mirror [default: --ledger-host].
     #[arg(long, value_name = "HOST", requires = "hosts")]
     mirror_host: Option<String>,
+    /// The machines of the light accounts [default: those of --hosts].
+    #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "hosts")]
+    light_machines: Vec<String>,
     /// With --hosts, the start of the range of ports: two for the ledger and two for each node.
     #[arg(long, value_name = "PORT", default_value_t = 10_000, requires = "hosts")]
     first_port: u16,
@@ -307,6 +314,7 @@ impl NetworkArgs {
             sites,
             ledger_host: host.to_lowercase(),
             mirror_host: self.mirror_host.as_deref().map(str::to_lowercase),
+            light_machines: self.light_machines.iter().map(|host| host.to_lowercase()).collect(),
             first_port: self.first_port,
         });
         let members = 0..member_count as u16;
@@ -314,6 +322,7 @@ impl NetworkArgs {
         Ok(DevnetOptions {
             member_count,
             light_account_count,
+            light_process_count: self.light_processes.or(base.light_process_count),
             replica_count: self.replicas.or(base.replica_count),
             currency: self.currency.unwrap_or(base.currency),
             deposit: self.deposit.unwrap_or(base.deposit),

@@ -13,6 +13,12 @@ pub enum Args {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run the light nodes of many accounts of a devnet in one process, until SIGTERM.
+    Host {
+        /// The light host's configuration file, which kupari devnet writes.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Declare that a copied data directory is the node's latest data, so that its start is no rollback.
     ///
     /// Only for a copy that was taken after the node stopped for the last time. With an older copy,
@@ -27,6 +33,7 @@ pub enum Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args {
         Args::Run { config } => kupari_node::run_node(&config),
+        Args::Host { config } => kupari_node::run_light_host(&config),
         Args::ConfirmMove { config } => {
             let setup = Setup::load(&config)?;
             confirm_move(&setup.config.data_directory, Identity::from(&setup))?;

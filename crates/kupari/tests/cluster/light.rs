@@ -145,6 +145,31 @@ async fn killed_gateways_and_light_nodes_lose_and_repeat_nothing() {
 }
 
 #[tokio::test]
+async fn killed_light_host_loses_and_repeats_nothing() {
+    let options = DevnetOptions { light_process_count: Some(1), ..create_options(20) };
+    let cluster = Cluster::start_with(&options).await;
+    let (rate, duration) = (100, Duration::from_secs(3));
+    let workload = WorkloadOptions { kind: WorkloadKind::Partners, rate, duration, seed: 1 };
+    let faults = [
+        (1_000, Action::Kill { nodes: vec![Target::Member(OTHER_FIRM)] }),
+        (1_500, Action::RestartAll),
+    ];
+    let options = BenchOptions {
+        load: Load::Generated(workload),
+        faults: faults.map(|(at_ms, action)| Fault { at_ms, action }).into(),
+        drain_timeout: TIMEOUT,
+        ..BenchOptions::new(rate, duration)
+    };
+    let report = cluster.run_checked_bench(&options).await;
+    assert_eq!((report.saved_count, report.is_settlement_checked), (report.submitted_count, true));
+
+    // The nodes share a listener, but no token.
+    let url = cluster.get_url(OTHER_FIRM_NODE[0]);
+    let client = kupari_client::NodeClient::new(url, cluster.get_token(OTHER_FIRM + 1)).unwrap();
+    assert_eq!(client.get_balance().await.unwrap_err().status(), Some(401));
+}
+
+#[tokio::test]
 async fn new_firm_opens_an_account_with_two_commands() {
     let cluster = Cluster::start_with(&create_options(1)).await;
     let (root, directory) = (cluster.directory().display(), cluster.directory().join("acme"));

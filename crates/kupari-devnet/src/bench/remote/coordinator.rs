@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use kupari_files::Address;
-use kupari_types::MAX_MEMBER_COUNT;
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -182,8 +181,9 @@ fn divide_members<T>(
     mut members: Vec<(u16, T)>,
     share_count: usize,
 ) -> Vec<Vec<(u16, T)>> {
-    let counts = workload.count_payments(MAX_MEMBER_COUNT).into_iter();
-    let record_counts: Vec<usize> = counts.map(|[sent, received]| 2 * sent + received).collect();
+    let counts = workload.count_payments(usize::from(u16::MAX) + 1).into_iter();
+    // An idle account counts too, because its reader holds a connection.
+    let record_counts = Vec::from_iter(counts.map(|[sent, received]| (2 * sent + received).max(1)));
     members.sort_by_key(|member| Reverse(record_counts[usize::from(member.0)]));
     let mut shares: Vec<_> = (0..share_count).map(|_| (0, Vec::new())).collect();
     for member in members {

@@ -20,6 +20,9 @@ use crate::storage::file::{
 /// Filling the new part with zeros would double the bytes written, in the same commit on all nodes.
 pub(super) const GROWTH_BYTES: u64 = 256 << 10;
 
+/// The same for a light node, which writes little, and of which thousands may share a disk.
+const LIGHT_GROWTH_BYTES: u64 = 32 << 10;
+
 /// A file that an unusually long generation grew beyond this is cut back when it is reused.
 const MAX_RETAINED_FILE_BYTES: u64 = 16 << 20;
 
@@ -40,6 +43,10 @@ pub(in crate::storage) struct LogFiles {
     checksum: crc32fast::Hasher,
     /// The file's modification time when its contents were last known to match `checksum`.
     modified_at: SystemTime,
+}
+
+fn get_growth_bytes(identity: Identity) -> u64 {
+    if identity.member.is_light() { LIGHT_GROWTH_BYTES } else { GROWTH_BYTES }
 }
 
 impl LogFiles {
@@ -72,8 +79,9 @@ impl LogFiles {
     ) -> io::Result<Self> {
         let file = DataFile::open(&directory.join(LOG_FILES[file_index]))?;
         let previous_length = file.get_length()?;
-        let file_length =
-            previous_length.next_multiple_of(GROWTH_BYTES).min(MAX_RETAINED_FILE_BYTES);
+        let file_length = previous_length
+            .next_multiple_of(get_growth_bytes(identity))
+            .min(MAX_RETAINED_FILE_BYTES);
         if file_length != previous_length {
             file.set_length(file_length)?;
         }
@@ -108,7 +116,8 @@ impl LogFiles {
         let write_start = self.offset - self.partial_block.len() as u64;
         let write_end = frame_end.next_multiple_of(BLOCK_BYTES as u64);
         if write_end > self.file_length {
-            self.file_length = write_end.next_multiple_of(GROWTH_BYTES);
+            self.file_length =
+                write_end.next_multiple_of(get_growth_bytes(self.generation.identity));
             self.file.allocate(self.file_length)?;
         }
 

@@ -1,12 +1,13 @@
-//! Group commit on a dedicated thread.
+//! Group commit on a dedicated thread, or on a pool that many logs share.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use kupari_replication::Write;
+use tokio::runtime::Handle;
 
 use super::{EndRecordFile, LogFiles};
 use crate::metrics::CoreMetrics;
@@ -32,6 +33,34 @@ pub struct LogWriter {
 pub struct LogQueue {
     sender: Option<SyncSender<Vec<Write>>>,
     thread: Option<JoinHandle<()>>,
+    /// Replaces `sender` and `thread`.
+    pooled: Option<(Arc<PooledLog>, Handle)>,
+}
+
+type Reporter = Box<dyn FnMut(io::Result<u64>) + Send>;
+
+/// A log that occupies a thread only during a commit.
+struct PooledLog {
+    pending_writes: Mutex<Vec<Write>>,
+    /// The writer, its reporter and the number of durable writes. `None` after an error or the end of the queue.
+    committer: Mutex<Option<(LogWriter, Reporter, u64)>>,
+}
+
+impl PooledLog {
+    /// Waits for the commit in progress, and then commits the writes that it has left.
+    fn commit_pending_writes(&self) {
+        let mut committer = self.committer.lock().unwrap_or_else(PoisonError::into_inner);
+        let group = std::mem::take(&mut *self.pending_writes.lock().expect("no holder panics"));
+        if let Some((writer, report, completed_count)) = &mut *committer
+            && !group.is_empty()
+        {
+            *completed_count += group.len() as u64;
+            let result = writer.commit_and_check(&group);
+            let has_failed = result.is_err();
+            report(result.map(|()| *completed_count));
+            committer.take_if(|_| has_failed);
+        }
+    }
 }
 
 impl LogWriter {
@@ -59,7 +88,29 @@ impl LogWriter {
         let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
         let builder = thread::Builder::new().name("log".to_owned());
         let thread = builder.spawn(move || self.commit_groups(&receiver, report))?;
-        Ok(LogQueue { sender: Some(sender), thread: Some(thread) })
+        Ok(LogQueue { sender: Some(sender), thread: Some(thread), pooled: None })
+    }
+
+    /// Like [`Self::start`], on the blocking threads of `runtime`. It notices a changed file only at a commit.
+    pub(crate) fn start_pooled(
+        self,
+        runtime: Handle,
+        report: impl FnMut(io::Result<u64>) + Send + 'static,
+    ) -> LogQueue {
+        let committer = Mutex::new(Some((self, Box::new(report) as Reporter, 0)));
+        let log = Arc::new(PooledLog { pending_writes: Mutex::default(), committer });
+        LogQueue { sender: None, thread: None, pooled: Some((log, runtime)) }
+    }
+
+    fn commit_and_check(&mut self, group: &[Write]) -> io::Result<()> {
+        let start_time = Instant::now();
+        if let Err(error) = self.commit_group(group).and_then(|()| self.check_other_files()) {
+            return Err(self.handle_error(error));
+        }
+        if let Some(metrics) = &self.metrics {
+            metrics.record_sync(start_time.elapsed());
+        }
+        Ok(())
     }
 
     fn commit_groups(
@@ -78,12 +129,8 @@ impl LogWriter {
                 },
             };
             group.extend(receiver.try_iter().take(QUEUE_CAPACITY).flatten());
-            let start_time = Instant::now();
-            if let Err(error) = self.commit_group(&group).and_then(|()| self.check_other_files()) {
-                return report(Err(self.handle_error(error)));
-            }
-            if let Some(metrics) = &self.metrics {
-                metrics.record_sync(start_time.elapsed());
+            if let Err(error) = self.commit_and_check(&group) {
+                return report(Err(error));
             }
             completed_count += group.len() as u64;
             report(Ok(completed_count));
@@ -135,9 +182,20 @@ impl LogQueue {
     /// Queues `writes`, which become durable in the same sync. Blocks while the queue is full.
     /// Once the thread has reported an error, writes are discarded.
     pub fn submit(&self, writes: Vec<Write>) {
-        if let Some(sender) = self.sender.as_ref().filter(|_| !writes.is_empty()) {
+        if writes.is_empty() {
+            return;
+        }
+        if let Some(sender) = &self.sender {
             // The receiver is gone only after an error was reported.
             let _ = sender.send(writes);
+        } else if let Some((log, runtime)) = &self.pooled {
+            let mut pending_writes = log.pending_writes.lock().expect("no holder panics");
+            // Otherwise a task has yet to take the pending writes.
+            if pending_writes.is_empty() {
+                let log = log.clone();
+                runtime.spawn_blocking(move || log.commit_pending_writes());
+            }
+            pending_writes.extend(writes);
         }
     }
 }
@@ -145,6 +203,11 @@ impl LogQueue {
 impl Drop for LogQueue {
     fn drop(&mut self) {
         self.sender = None;
+        if let Some((log, _)) = &self.pooled {
+            log.commit_pending_writes();
+            // A queued task must not keep the directory locked.
+            log.committer.lock().unwrap_or_else(PoisonError::into_inner).take();
+        }
         if let Some(thread) = self.thread.take() {
             // A panic of the thread has been printed already.
             let _ = thread.join();
