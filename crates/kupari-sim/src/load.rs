@@ -6,12 +6,14 @@
 
 mod attacks;
 mod cpu;
+mod membership;
 mod runs;
 #[cfg(test)]
 mod tests;
 mod traffic;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_contract::MemoryLedger;
@@ -19,9 +21,9 @@ use kupari_protocol::api::{
     Cursor, EventBody, EventStart, FeedRequest, QueueRequest, Request, Response,
 };
 use kupari_protocol::history::MemoryHistory;
-use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
+use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
+use kupari_types::ledger::HeightAnswer;
 use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
@@ -31,13 +33,14 @@ pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::traffic::TrafficSample;
 use self::workload::{Finality, Payment, Workload};
 use crate::crypto::{RecordingSigner, get_ledger_keys, take_operation_counts};
-use crate::ledger::sign_view;
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
 use crate::simulation::{START_UNIX_MS, create_membership};
 use crate::{Config, SimulationRng};
 
 const CLIENT_INTERVAL_MS: u64 = 5;
+/// The time after which a client repeats a submission that failed.
+const RETRY_DELAY_MS: u64 = 50;
 /// A sync with a sibling, on the machines of `journal/measurements/many-machines-figures.md`.
 const SYNC_MS: std::ops::RangeInclusive<u64> = 8..=18;
 /// The headers of a message to a follower.
@@ -68,6 +71,36 @@ struct Member {
     feed_request_id: Option<u64>,
 }
 
+impl Member {
+    fn new(
+        membership: &Arc<Membership>,
+        member: AccountId,
+        seed: [u8; 32],
+        tuning: &Tuning,
+        now_ms: u64,
+    ) -> Self {
+        let tuning = tuning.clone();
+        let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
+        let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
+        let node =
+            Node::new(options, membership.clone(), signer, log, history, create_time(now_ms));
+        Self {
+            node: node.expect("an empty disk is valid"),
+            inbox: Vec::new(),
+            deadline_ms: 0,
+            write_count: 0,
+            syncing_count: 0,
+            replicated_ms: 0,
+            sync_end_ms: 0,
+            is_scheduled: false,
+            clock_error_ms: 0,
+            slowdown_factor: 1,
+            cursor: Cursor::default(),
+            feed_request_id: None,
+        }
+    }
+}
+
 /// Work of the member with this index.
 enum Job {
     Step(usize),
@@ -85,6 +118,11 @@ struct LoadSimulation {
     membership: Arc<Membership>,
     ledger: MemoryLedger,
     block_interval_ms: u64,
+    /// A block reaches each member after a random time of up to this.
+    max_block_delay_ms: u64,
+    tuning: Tuning,
+    /// The open calls that submit payments, by id.
+    submissions: BTreeMap<u64, Request>,
     workload: Workload,
     traffic: TrafficSample,
     delayed_inputs: EventQueue<(usize, Input)>,
@@ -108,26 +146,8 @@ impl LoadSimulation {
         config.tuning.max_direct_bytes = config.tuning.max_direct_bytes * member_count / 300;
         let (membership, mut rng) =
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
-        let create_member = |member: AccountId| {
-            let (seed, tuning) = (rng.random(), config.tuning.clone());
-            let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
-            let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
-            let node = Node::new(options, membership.clone(), signer, log, history, create_time(0));
-            Member {
-                node: node.expect("an empty disk is valid"),
-                inbox: Vec::new(),
-                deadline_ms: 0,
-                write_count: 0,
-                syncing_count: 0,
-                replicated_ms: 0,
-                sync_end_ms: 0,
-                is_scheduled: false,
-                clock_error_ms: 0,
-                slowdown_factor: 1,
-                cursor: Cursor::default(),
-                feed_request_id: None,
-            }
-        };
+        let create_member =
+            |member| Member::new(&membership, member, rng.random(), &config.tuning, 0);
         let mut simulation = Self {
             rate: 0,
             rewriter: None,
@@ -137,6 +157,9 @@ impl LoadSimulation {
             ledger: MemoryLedger::new(membership.clone(), get_ledger_keys()),
             membership,
             block_interval_ms: config.parameters.block_interval_ms,
+            max_block_delay_ms: 0,
+            tuning: config.tuning.clone(),
+            submissions: BTreeMap::new(),
             workload: Workload::new(member_count, rng.random()),
             traffic: TrafficSample::default(),
             delayed_inputs: EventQueue::new(),
@@ -184,12 +207,7 @@ impl LoadSimulation {
         for now_ms in self.now_ms..self.now_ms + duration_ms {
             self.deliver_inputs();
             if now_ms.is_multiple_of(self.block_interval_ms) {
-                self.ledger.produce_block(START_UNIX_MS + now_ms);
-                let view = self.ledger.view().clone();
-                let signature = sign_view(&self.membership, &view);
-                let input =
-                    Input::LedgerUpdate(LedgerUpdate { view, signature, entries: Vec::new() });
-                self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
+                self.publish_block();
             }
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
@@ -225,7 +243,9 @@ impl LoadSimulation {
             self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
         {
             self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
-            self.send_request(payer, Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 }));
+            let request = Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 });
+            let id = self.send_request(payer, request.clone());
+            self.submissions.insert(id, request);
         }
         for index in 0..self.members.len() {
             if self.members[index].feed_request_id.is_none() {
@@ -335,6 +355,11 @@ impl LoadSimulation {
             }
             Effect::Respond { id, result } => {
                 member.feed_request_id.take_if(|feed_id| *feed_id == id);
+                if let Some(request) = self.submissions.remove(&id).filter(|_| result.is_err()) {
+                    self.submissions.insert(id, request.clone());
+                    return (self.delayed_inputs)
+                        .schedule(RETRY_DELAY_MS, (index, Input::Request { id, request }));
+                }
                 let Ok(Response::Events { events, .. }) = result else { return };
                 for event in events {
                     member.cursor = event.cursor;
@@ -346,7 +371,9 @@ impl LoadSimulation {
                     }
                 }
             }
-            // A member has no sibling, and a run ends before its first settlement.
+            Effect::SubmitTransaction(transaction) => self.submit_transaction(index, transaction),
+            Effect::FetchLedgerHeads(head_indexes) => self.send_heads(index, &head_indexes),
+            // A member has no sibling.
             _ => {}
         }
     }

@@ -96,6 +96,17 @@ impl Devnet {
         self.wait_until_live(nodes).await
     }
 
+    /// Stops `node` as [`Devnet::down`] does, and starts it again without waiting for an answer.
+    pub(super) fn restart_gracefully(&self, node: NodeId) -> anyhow::Result<()> {
+        let processes = self.list_processes(&[node])?;
+        self.update(|_| {
+            send_signals(&processes, Signal::TERM)?;
+            wait_for_exit(&processes, TERMINATION_TIMEOUT);
+            self.kill_processes(&processes)?;
+            self.start_processes(&processes)
+        })
+    }
+
     /// Starts every process that is down, and waits until these answer.
     pub async fn start_missing_processes(&self) -> anyhow::Result<()> {
         self.start_ledger_processes().await?;

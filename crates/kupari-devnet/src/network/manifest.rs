@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use kupari_files::read_json;
+use kupari_types::ledger::Application;
 use serde::{Deserialize, Serialize};
 
 use super::DevnetOptions;
@@ -25,6 +26,9 @@ pub(super) struct Manifest {
     /// The processes of the accounts after `light_accounts`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub light_hosts: Vec<LightHost>,
+    /// The members that join next, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub candidates: Vec<Candidate>,
     /// The addresses that light nodes dial.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<kupari_files::Address>,
@@ -54,6 +58,13 @@ pub(super) struct Member {
     /// The ports of a member that was added after the devnet's were leased.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_ports: Option<Range<u16>>,
+}
+
+/// A member that has its files, but is not admitted yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Candidate {
+    pub member: Member,
+    pub application: Application,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,7 +105,9 @@ impl Manifest {
         let mut paths = vec![&mut manifest.genesis_file];
         paths.extend(manifest.ledger.list_paths());
         paths.extend(manifest.ledger_mirror.iter_mut().flat_map(Server::list_paths));
-        for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
+        let candidates = manifest.candidates.iter_mut().map(|candidate| &mut candidate.member);
+        let members = manifest.members.iter_mut().chain(candidates);
+        for member in members.chain(&mut manifest.light_accounts) {
             paths.push(&mut member.key_file);
             paths.extend(member.nodes.iter_mut().flat_map(Server::list_paths));
         }
@@ -137,7 +150,9 @@ impl Manifest {
     /// Returns the manifest of `host`, without the tokens of members that have no node there.
     pub fn restrict_to_host(&self, host: &str) -> Self {
         let mut manifest = Self { local_host: Some(host.to_owned()), ..self.clone() };
-        for member in manifest.members.iter_mut().chain(&mut manifest.light_accounts) {
+        let candidates = manifest.candidates.iter_mut().map(|candidate| &mut candidate.member);
+        let members = manifest.members.iter_mut().chain(candidates);
+        for member in members.chain(&mut manifest.light_accounts) {
             if member.nodes.iter().all(|node| node.host != manifest.local_host) {
                 member.token.clear();
             }

@@ -31,6 +31,9 @@ pub struct DevnetOptions {
     /// How many light accounts have a process of their own. Light hosts run the later ones. With `None`, 500.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub light_process_count: Option<usize>,
+    /// With a layout, the number of further members whose files are written for [`super::Devnet::add_members`].
+    #[serde(default)]
+    pub candidate_count: u8,
     /// The number of nodes per member. With `None`, even members have 3 and odd members 2.
     pub replica_count: Option<u8>,
     /// The unit of every amount.
@@ -63,6 +66,7 @@ impl DevnetOptions {
             member_count,
             light_account_count: 0,
             light_process_count: None,
+            candidate_count: 0,
             replica_count: None,
             currency: Currency::DEFAULT,
             // Enough for hours of any generated workload at 100,000 payments/s.

@@ -43,6 +43,9 @@ pub struct LoadOptions {
     /// Makes a third of the members Byzantine. Only the others get the load.
     #[arg(long, value_enum)]
     pub scenario: Option<Scenario>,
+    /// Has this many members join and as many leave, in turn. Each change takes about 35 s.
+    #[arg(long, default_value_t = 0, conflicts_with = "scenario")]
+    pub membership_changes: u8,
     /// Also prints the finality, the aggregators and the traffic of each second.
     #[arg(long)]
     pub timeline: bool,
@@ -64,6 +67,8 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     if let Some(scenario) = options.scenario {
         simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
     }
+    let change_count = usize::from(options.membership_changes).min(member_count / 4);
+    let mut changes = (change_count > 0).then(|| simulation.plan_membership_changes(change_count));
     let (start_ms, mut samples) = (simulation.now_ms, Vec::new());
     simulation.take_traffic();
     for second in 0..options.seconds {
@@ -72,6 +77,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         if options.network == NetworkPreset::Congested {
             simulation.links.shape.move_congestion(simulation.now_ms - start_ms);
         }
+        changes.iter_mut().for_each(|changes| simulation.advance_membership_changes(changes));
         simulation.run_for(1_000);
         samples.push(simulation.take_traffic());
     }
@@ -91,6 +97,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let (p99_ms, payer) =
         simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, WINDOW_MS);
     lines.push(format!("worst p99 of a payer in a window: {p99_ms} ms, for payer {payer}"));
+    lines.extend(changes.map(|it| format!("finished membership changes: {}", it.finished_count)));
     lines.extend(simulation.adversary.iter().map(|it| format!("attacks: {:?}", it.attack_counts)));
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {
