@@ -373,6 +373,7 @@ impl LoadSimulation {
             }
             Effect::SubmitTransaction(transaction) => self.submit_transaction(index, transaction),
             Effect::FetchLedgerHeads(head_indexes) => self.send_heads(index, &head_indexes),
+            Effect::StoreWitnessTable(_) => member.inbox.push(Input::WitnessTableStored),
             // A member has no sibling.
             _ => {}
         }
