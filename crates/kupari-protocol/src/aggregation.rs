@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, Digest, Epoch};
+use kupari_types::{AccountId, Digest, Epoch, Membership};
 
 use self::congestion::Congestion;
 use self::message::AggregationMessage;
@@ -78,6 +78,15 @@ impl Aggregation {
             certified_roots: VecDeque::new(),
             lock_completer: LockCompleter::new(member_count),
         }
+    }
+
+    /// Keeps the submissions, bundles and shares in flight. A share counts in the committees of its own epoch.
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let account_count = membership.registry.account_count();
+        self.ranking.set_membership(membership);
+        self.aggregator.add_accounts(account_count);
+        self.endorser.add_accounts(account_count);
+        self.lock_completer.add_accounts(account_count);
     }
 
     /// Sends the shares that the gate has released.

@@ -10,6 +10,7 @@ mod jobs;
 mod light;
 mod light_status;
 mod link_reports;
+mod membership;
 #[cfg(test)]
 pub(crate) mod rollback_tests;
 mod status;
@@ -30,7 +31,6 @@ use crate::catch_up::recovery::report_due_rollback;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
 use crate::chain::ledger_cut::{keep_accepted_head, observe_update};
-use crate::chain::membership::is_committee_outdated;
 use crate::chain::named_blocks::sample_named_blocks;
 use crate::chain::seals::Seals;
 use crate::chain::view_age::{HeightBound, query_bounds};
@@ -207,22 +207,8 @@ impl Leader {
         keep_accepted_head(&mut self.step, entry);
     }
 
-    pub fn account_count(&self) -> usize {
-        self.step.membership.registry.account_count()
-    }
-
-    /// Bans nobody until the other members have had time to learn of a new account.
-    pub fn postpone_bans(&mut self) {
-        self.step.peers.bans_start_ms = self.step.now_ms() + crate::step::peers::ADMISSION_GRACE_MS;
-    }
-
     pub fn set_unsettleable_payers(&mut self, payers: &std::collections::BTreeSet<AccountId>) {
         self.chain.unsettleable_payers.clone_from(payers);
-    }
-
-    /// Returns whether the roles must be built again, for the membership of the `committed` view.
-    pub fn is_outdated(&self, committed: &LedgerView) -> bool {
-        is_committee_outdated(&self.step, committed)
     }
 
     /// Returns the view in the working state, which may be uncommitted and from a peer.
@@ -352,8 +338,13 @@ impl Leader {
         );
         self.catch_up.auditor.advance(step, &self.aggregation.pacemaker, committed)?;
         self.catch_up.head_gossip.advance(step);
-        step.gate.flush(step.now.monotonic_ms, replica);
+        self.flush_records(replica);
         Ok(())
+    }
+
+    fn flush_records(&mut self, replica: &mut Replica) {
+        let step = &mut self.step;
+        step.gate.flush(step.now.monotonic_ms, replica);
     }
 
     /// Performs what the gate releases. Returns whether there was anything.

@@ -121,6 +121,8 @@ pub struct Node<H> {
     snapshot_threshold: usize,
     feed_stalls: FeedStalls,
     leader: Option<Leader>,
+    /// The requests that arrived while the leader waited for the commit of new accounts.
+    deferred_requests: Vec<(Origin, Request)>,
     is_standby: bool,
     witness: Witness,
     witness_caller: WitnessCaller,
@@ -194,6 +196,7 @@ impl<H: HistoryStore> Node<H> {
             snapshot_threshold: 0,
             feed_stalls: FeedStalls::default(),
             leader: None,
+            deferred_requests: Vec::new(),
             transfer: Transfer::default(),
             partial_history: None,
             repair_request: None,
@@ -581,6 +584,9 @@ impl<H: HistoryStore> Node<H> {
     fn handle_request(&mut self, origin: Origin, request: Request) -> Result {
         if let Some((leader, _, mut committed)) = self.borrow_leader() {
             return leader.handle_request(&mut committed, origin, request);
+        } else if self.can_defer_request() {
+            self.deferred_requests.push((origin, request));
+            return Ok(());
         }
         let effect = match (origin, self.replica.get_leader()) {
             (Origin::Local(id), Some(leader)) if leader != self.options.replica => {
@@ -613,7 +619,11 @@ impl<H: HistoryStore> Node<H> {
             self.effects.extend(leader.resign());
             self.effects.push_back(Effect::SetLeading(false));
         }
-        let is_outdated = self.is_leader_outdated();
+        // A light node has nothing in flight with other members, so it builds its roles again.
+        if !self.options.member.is_light() {
+            self.update_leader_membership();
+        }
+        let is_outdated = self.options.member.is_light() && self.is_leader_outdated();
         let outdated = self.leader.take_if(|_| is_outdated);
         let was_leading = outdated.is_some();
         self.effects.extend(outdated.into_iter().flat_map(Leader::resign));
@@ -622,7 +632,7 @@ impl<H: HistoryStore> Node<H> {
             self.effects.extend((!was_leading).then_some(Effect::SetLeading(true)));
         }
         self.set_standby(self.replica.is_standby());
-        Ok(())
+        self.resume_deferred_requests()
     }
 
     fn begin_leading(&mut self, term: Term) -> Result {

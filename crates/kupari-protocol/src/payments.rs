@@ -10,6 +10,8 @@ pub(crate) mod record;
 pub(crate) mod request;
 pub(crate) mod state;
 
+use kupari_types::Membership;
+
 use self::batch_builder::BatchBuilder;
 use self::failure_backup::FailureBackup;
 use crate::step::Step;
@@ -30,5 +32,10 @@ impl Payments {
                 false => FailureBackup::new(&step.membership, failure_log),
             },
         }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.batch_builder.funds_check.discard_reports();
+        self.failure_backup.set_membership(membership);
     }
 }

@@ -123,6 +123,7 @@ struct LoadSimulation {
     tuning: Tuning,
     /// The open calls that submit payments, by id.
     submissions: BTreeMap<u64, Request>,
+    failed_submission_count: u64,
     workload: Workload,
     traffic: TrafficSample,
     delayed_inputs: EventQueue<(usize, Input)>,
@@ -160,6 +161,7 @@ impl LoadSimulation {
             max_block_delay_ms: 0,
             tuning: config.tuning.clone(),
             submissions: BTreeMap::new(),
+            failed_submission_count: 0,
             workload: Workload::new(member_count, rng.random()),
             traffic: TrafficSample::default(),
             delayed_inputs: EventQueue::new(),
@@ -356,6 +358,7 @@ impl LoadSimulation {
             Effect::Respond { id, result } => {
                 member.feed_request_id.take_if(|feed_id| *feed_id == id);
                 if let Some(request) = self.submissions.remove(&id).filter(|_| result.is_err()) {
+                    self.failed_submission_count += 1;
                     self.submissions.insert(id, request.clone());
                     return (self.delayed_inputs)
                         .schedule(RETRY_DELAY_MS, (index, Input::Request { id, request }));

@@ -95,6 +95,10 @@ impl Aggregator {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.queue.add_accounts(account_count);
+    }
+
     /// Collects a quorum for one payer's `batches` alone, so that no other payer and no false objection
     /// can hold them up. Their signatures must be valid.
     pub fn request_solo_round(&mut self, step: &mut Step, batches: Vec<Arc<Batch>>) {

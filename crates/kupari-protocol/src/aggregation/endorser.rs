@@ -78,6 +78,12 @@ impl Endorser {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.next_turn_ms.resize(account_count, 0);
+        self.unexpected_bytes.add_accounts(account_count);
+        self.received_counts.add_accounts(account_count);
+    }
+
     pub fn handle_bundle(
         &mut self,
         step: &Step,

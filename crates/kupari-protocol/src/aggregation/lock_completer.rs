@@ -47,6 +47,10 @@ impl LockCompleter {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.timers.resize(account_count, LockTimer::default());
+    }
+
     pub fn advance(&mut self, step: &mut Step, ranking: &Ranking, aggregator: &mut Aggregator) {
         if !step.poll_deadline(self.next_scan_ms) {
             return;

@@ -70,6 +70,12 @@ impl SubmissionQueue {
         Self { chains: BTreeMap::new(), bundle_bytes, light_bytes, light_payer_counts }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.bundle_bytes.add_accounts(account_count);
+        self.light_bytes.add_accounts(account_count);
+        self.light_payer_counts.resize(account_count, 0);
+    }
+
     /// Returns whether no batch waits for a bundle.
     pub fn is_empty(&self) -> bool {
         self.chains.values().flat_map(BTreeMap::values).all(|queued| queued.is_sent)

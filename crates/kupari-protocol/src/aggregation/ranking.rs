@@ -89,6 +89,12 @@ impl Ranking {
         }
     }
 
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.order = rank_aggregators(membership);
+        self.topology.add_accounts(membership.registry.account_count());
+        self.penalties.resize(membership.registry.account_count(), Penalty::default());
+    }
+
     pub fn set_clock(&mut self, clock: LedgerClock) {
         self.clock = clock;
     }

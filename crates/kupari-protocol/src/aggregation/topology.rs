@@ -94,6 +94,19 @@ impl Topology {
         }
     }
 
+    /// The new accounts count as unmeasured in every stored report.
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.good_count += account_count - self.reports.len();
+        self.distances.resize(account_count, Distance::default());
+        self.min_distances.resize(account_count, [None; 2]);
+        self.reports.resize(account_count, None);
+        for stored in
+            self.reports.iter_mut().flatten().filter(|it| it.report.distances.len() < account_count)
+        {
+            Arc::make_mut(&mut stored.report).distances.resize(account_count, Distance::default());
+        }
+    }
+
     pub fn set_round_trip(&mut self, peer: AccountId, round_trip_ms: u32) {
         let distance = Distance::from_ms(round_trip_ms);
         self.distances[peer.index()] = distance;

@@ -18,7 +18,7 @@ use crate::chain::fetch_queue::list_head_indexes;
 use crate::chain::record::ChainRecord;
 use crate::step::Step;
 
-/// Returns whether `view` may replace the observed one. One with more accounts is for the next leader.
+/// Returns whether `view` may replace the observed one. One with more accounts waits until the state has them.
 pub(crate) fn is_later_view(step: &Step, view: &LedgerView) -> bool {
     let observed = step.state().ledger();
     observed.height < view.height

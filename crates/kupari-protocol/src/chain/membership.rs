@@ -9,8 +9,8 @@ use crate::chain::Chain;
 use crate::safety::Voter;
 use crate::step::Step;
 
-/// Takes the epochs of the observed view. The roles keep the committee that they were built for, until the
-/// node [replaces them](is_committee_outdated).
+/// Takes the epochs of the observed view. The roles keep their committee until the next one is
+/// [committed](is_committee_outdated).
 pub(crate) fn follow_roster(step: &mut Step, chain: &mut Chain) {
     let roster = &step.state().ledger().governance.roster;
     if roster != step.membership.roster() {
@@ -21,7 +21,7 @@ pub(crate) fn follow_roster(step: &mut Step, chain: &mut Chain) {
     }
 }
 
-/// Returns whether the roles were built for another committee than that of the `committed` view.
+/// Returns whether the roles count the votes of another committee than that of the `committed` view.
 pub(crate) fn is_committee_outdated(step: &Step, committed: &LedgerView) -> bool {
     let membership = &step.membership;
     membership.committee != *membership.get_current_committee()

@@ -38,6 +38,10 @@ impl RecentBatches {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.chains.members_mut().resize(account_count, VecDeque::new());
+    }
+
     pub fn push(&mut self, applied: AppliedBatch) {
         let payer = applied.batch.header().payer;
         let proof = &applied.head.certified.proof;

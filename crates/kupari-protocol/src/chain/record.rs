@@ -115,6 +115,7 @@ impl ChainRecord {
         matches!(
             self,
             Self::CertifyLocks { .. }
+                | Self::AddAccounts { .. }
                 | Self::Advance { .. }
                 | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)

@@ -63,6 +63,10 @@ impl Inboxes {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.early.add_accounts(account_count);
+    }
+
     pub fn handle_remittances(
         &mut self,
         step: &Step,

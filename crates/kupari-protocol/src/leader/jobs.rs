@@ -153,6 +153,11 @@ impl JobQueue {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.answer_bytes.add_accounts(account_count);
+        self.queued_bytes.add_accounts(account_count);
+    }
+
     /// Divides the spare rate by [`BUSY_COST_FACTOR`] until `until_ms`.
     pub fn set_busy_until(&mut self, until_ms: u64) {
         self.busy_until_ms = until_ms;

@@ -48,7 +48,7 @@ struct Sample {
 
 pub(crate) struct IntervalClock {
     member: AccountId,
-    /// The source after the last member.
+    /// The source after the last founder.
     ledger: AccountId,
     min_vote_count: usize,
     /// At least 2.
@@ -75,18 +75,14 @@ pub(crate) struct IntervalClock {
 
 impl IntervalClock {
     pub fn new(membership: &Membership, member: AccountId, nonce_offset: u64, now: Time) -> Self {
-        // The only member of a network must not depend on the ledger.
-        let min_vote_count = (membership.committee.fault_tolerance() + 1)
-            .max(2)
-            .min(membership.committee.member_count());
         let tally = Tally::new(std::iter::empty(), 2);
-        Self {
+        let mut clock = Self {
             member,
             ledger: membership.config.ledger_payee(),
-            min_vote_count,
-            quorum_size: membership.committee.quorum_size().max(2),
+            min_vote_count: 0,
+            quorum_size: 0,
             nonce_offset,
-            samples: vec![None; membership.registry.account_count() + 1],
+            samples: Vec::new(),
             tally,
             start_ms: now.monotonic_ms,
             start_deadline_ms: now.monotonic_ms + START_TIMEOUT_MS,
@@ -96,7 +92,31 @@ impl IntervalClock {
             next_poll_ms: 0,
             next_retry_ms: 0,
             retry_delay_ms: MIN_RETRY_DELAY_MS,
+        };
+        clock.set_membership(membership);
+        clock
+    }
+
+    /// Keeps the answers of the ledger and of the members that are still in the committee.
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let committee = &membership.committee;
+        // The only member of a network must not depend on the ledger.
+        self.min_vote_count =
+            (committee.fault_tolerance() + 1).max(2).min(committee.member_count());
+        self.quorum_size = committee.quorum_size().max(2);
+        let has_samples = self.samples.iter().any(Option::is_some);
+        self.samples.resize(membership.registry.account_count().max(self.ledger.index() + 1), None);
+        for (source, sample) in (0..).map(AccountId).zip(&mut self.samples) {
+            sample.take_if(|_| source != self.ledger && !committee.contains(source));
         }
+        if has_samples {
+            self.count_votes();
+        }
+    }
+
+    fn iter_member_samples(&self) -> impl Iterator<Item = &Sample> {
+        let (founders, others) = self.samples.split_at(self.ledger.index());
+        founders.iter().chain(&others[1..]).flatten()
     }
 
     /// Returns the interval that decides whether a payment is due or expired. With too few answers
@@ -116,7 +136,7 @@ impl IntervalClock {
 
     /// Returns whether answers that could correct the timestamp are still expected after the start.
     pub fn is_timestamp_provisional(&self, now: Time) -> bool {
-        let count_members = || 1 + self.samples[..self.ledger.index()].iter().flatten().count();
+        let count_members = || 1 + self.iter_member_samples().count();
         // So many answers give a bound, unless more clocks are wrong than the fault model allows.
         let is_tied = || {
             count_members() >= 2 * self.min_vote_count - 1
@@ -164,7 +184,7 @@ impl IntervalClock {
             let reading = Reading::new(unix_ms, query_ms, now.monotonic_ms);
             *sample = Some(Sample { query_ms, reading });
             self.count_votes();
-            let member_samples = self.samples[..self.ledger.index()].iter().flatten();
+            let member_samples = self.iter_member_samples();
             let answer_count = 1 + member_samples.filter(|it| it.query_ms >= self.start_ms).count();
             // With fewer votes, a wrong clock could block both bounds until the silent sources answer.
             if answer_count >= self.quorum_size.max(2 * self.min_vote_count - 1) {
@@ -188,7 +208,7 @@ impl IntervalClock {
         if !is_wide {
             self.retry_delay_ms = MIN_RETRY_DELAY_MS;
         } else if self.next_retry_ms <= now_ms {
-            let all_sources = (0..=self.ledger.0).map(AccountId);
+            let all_sources = (0..source_count as u32).map(AccountId);
             sources.extend(all_sources.filter(|&source| self.lacks_narrow_sample(now, source)));
             self.next_retry_ms = now_ms + self.retry_delay_ms;
             self.retry_delay_ms =
@@ -196,7 +216,7 @@ impl IntervalClock {
         }
         if self.next_poll_ms <= now_ms {
             self.next_poll_ms = now_ms + QUERY_INTERVAL_MS / source_count;
-            self.polled_source = AccountId((self.polled_source.0 + 1) % (self.ledger.0 + 1));
+            self.polled_source = AccountId((self.polled_source.0 + 1) % source_count as u32);
             self.drop_stale_sample(now_ms, self.polled_source);
             sources.push(self.polled_source);
         }

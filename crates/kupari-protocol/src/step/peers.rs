@@ -65,6 +65,20 @@ impl Peers {
         }
     }
 
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let account_count = membership.registry.account_count();
+        self.peers.resize(account_count, Peer::default());
+        self.verification_us.add_accounts(account_count);
+        self.forwarded_verification_us.add_accounts(account_count);
+        self.light_verification_us.add_accounts(account_count);
+        self.connected_count = 1;
+        for (account, peer) in membership.registry.accounts().zip(&mut self.peers) {
+            peer.is_in_committee = membership.committee.contains(account);
+            self.connected_count +=
+                usize::from(peer.is_in_committee && peer.is_connected && account != self.member);
+        }
+    }
+
     /// Returns the allowances for verifying a forwarded batch of `forwarded_payer`, or else those for any other message.
     pub fn get_verification_share(&mut self, forwarded_payer: Option<AccountId>) -> &mut FairShare {
         match forwarded_payer {

@@ -5,6 +5,7 @@ use kupari_types::MAX_LOCKED_HEADERS;
 use rand::{RngExt, SeedableRng};
 
 use super::LoadSimulation;
+use super::membership::MembershipChanges;
 use super::traffic::summarize_traffic;
 use crate::config::choose;
 use crate::links::{NetworkPreset, NetworkShape, Path};
@@ -97,7 +98,10 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let (p99_ms, payer) =
         simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, WINDOW_MS);
     lines.push(format!("worst p99 of a payer in a window: {p99_ms} ms, for payer {payer}"));
-    lines.extend(changes.map(|it| format!("finished membership changes: {}", it.finished_count)));
+    lines.extend(changes.map(|MembershipChanges { finished_count, .. }| {
+        let failed_count = simulation.failed_submission_count;
+        format!("{finished_count} membership changes finished, and {failed_count} calls failed")
+    }));
     lines.extend(simulation.adversary.iter().map(|it| format!("attacks: {:?}", it.attack_counts)));
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {

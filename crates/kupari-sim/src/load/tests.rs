@@ -1,4 +1,5 @@
 mod collectors;
+mod membership;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -60,7 +60,9 @@ impl Routes {
         }
         let period = now.unix_ms / RELAY_PERIOD_MS;
         self.ranking.take_if(|(ranked_period, ranking)| {
-            *ranked_period != period || ranking.len() != membership.committee.member_count()
+            *ranked_period != period
+                || ranking.len() != membership.committee.member_count()
+                || !ranking.iter().all(|&member| membership.committee.contains(member))
         });
         let create_ranking = || (period, rank_relays(membership, now.unix_ms));
         let mut ranked = self.ranking.get_or_insert_with(create_ranking).1.clone();

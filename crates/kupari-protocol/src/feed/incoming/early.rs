@@ -70,6 +70,10 @@ impl EarlyRemittances {
         early
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.unverified_bytes.add_accounts(account_count);
+    }
+
     pub fn insert_proof(
         &mut self,
         step: &Step,
