@@ -51,7 +51,7 @@ impl Leader {
         }
         self.feed.statements.advance(step);
         self.feed.checkpointer.advance(step, committed)?;
-        step.gate.flush(step.now.monotonic_ms, replica);
+        self.flush_records(replica);
         Ok(())
     }
 }
