@@ -55,6 +55,8 @@ impl IncomingIndex {
             time_ms: view.time_ms,
             is_halted: view.is_halted,
             settlement_count: view.settlement_count,
+            active_version: view.governance.upgrade.active_version,
+            closed_members: view.iter_closed_accounts().collect(),
             roster: view.governance.roster.clone(),
             first_bonded_epoch: view.governance.first_bonded_epoch,
             addresses: view.governance.addresses.clone(),
@@ -64,6 +66,9 @@ impl IncomingIndex {
             account: entry.account.clone(),
             head: accepted.get_entry(id),
             incoming: self.payers[id].iter().map(get_total).collect(),
+            settled_sequences: (self.payers[id].iter())
+                .map(|&payer| view.get_account(payer).settled_next_sequence)
+                .collect(),
         })
     }
 }

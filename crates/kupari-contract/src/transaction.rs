@@ -211,7 +211,9 @@ fn check_shape(membership: &Membership, transaction: &Transaction) -> Result<(),
             }
             if let OwnerAction::ChangeNodeKey { node_keys: Some(keys), .. } = &signed.request.action
             {
-                check_length(&keys.wrapped_secrets, kupari_types::MAX_WRAPPED_SECRET_COUNT)?;
+                for secrets in [&keys.wrapped_secrets, &keys.wrapped_exchange_keys] {
+                    check_length(secrets, kupari_types::MAX_WRAPPED_SECRET_COUNT)?;
+                }
             }
             let account = signed.request.account;
             let is_known = membership.registry.is_payer(account);

@@ -5,14 +5,21 @@
 //! Its only peer is a gateway, which is any member, and which it trusts for nothing.
 
 pub(crate) mod archive;
+mod archive_router;
+mod certificates;
 pub(crate) mod failures;
 pub(crate) mod gateway;
 pub(crate) mod homes;
+mod imports;
+mod index_ranges;
+mod late_details;
 pub(crate) mod message;
 pub(crate) mod own_chain;
 pub(crate) mod payer;
 pub(crate) mod receiver;
 pub(crate) mod record;
+mod refill;
+mod replay;
 pub(crate) mod state;
 pub(crate) mod uplink;
 pub(crate) mod upload;
@@ -23,14 +30,20 @@ use std::sync::Arc;
 use kupari_types::ledger::{LedgerView, LightView};
 use kupari_types::{AccountId, SignedHeader};
 
-use self::message::{LightMessage, ReplyBody};
+use self::certificates::CertificateWatcher;
+use self::imports::ReceiptImporter;
+use self::late_details::LateDetails;
+use self::message::{LightMessage, ReplyBody, StoreAck};
 use self::own_chain::OwnChain;
 use self::payer::LightPayer;
 use self::receiver::Receiver;
+use self::record::LightNodeRecord;
+use self::refill::Refiller;
 use self::uplink::Uplink;
 use crate::chain::Chain;
 use crate::chain::membership::follow_roster;
 use crate::chain::record::ChainRecord;
+use crate::message::Direction::Incoming;
 use crate::payments::batch_builder::BatchBuilder;
 use crate::state::Committed;
 use crate::step::Step;
@@ -42,6 +55,10 @@ pub(crate) struct LightRoles {
     pub own_chain: OwnChain,
     pub payer: LightPayer,
     pub receiver: Receiver,
+    late_details: LateDetails,
+    importer: ReceiptImporter,
+    certificates: CertificateWatcher,
+    refiller: Refiller,
 }
 
 impl LightRoles {
@@ -64,6 +81,8 @@ impl LightRoles {
             step.record_lazily(ChainRecord::ObserveUnchangedView(expanded.get_stamp()));
         }
         self.receiver.handle_accepted_totals(step, view);
+        self.certificates.handle_view(step, &mut self.uplink, view);
+        record_settled_sequences(step, view);
         self.own_chain.handle_accepted_head(step, view.head.clone());
     }
 
@@ -81,13 +100,14 @@ impl LightRoles {
         let is_valid = match message {
             LightMessage::Status { head, incoming } => {
                 self.uplink.handle_status();
+                self.certificates.handle_status(step, &self.uplink, &incoming);
                 for (payer, total) in incoming {
                     self.receiver.handle_notice(step, payer, total);
                 }
                 self.own_chain.handle_gateway_head(step, chain, head)
             }
             LightMessage::Certified(head) => {
-                self.own_chain.handle_certified(step, chain, &mut self.uplink, &self.payer, head)
+                self.own_chain.handle_certified(step, chain, &mut self.uplink, head)
             }
             LightMessage::Notice { payer, total } => {
                 self.receiver.handle_notice(step, payer, total);
@@ -96,11 +116,13 @@ impl LightRoles {
             LightMessage::Reply(reply) => {
                 match reply.body {
                     ReplyBody::Receipts(page) => {
+                        self.late_details.handle_page(step, chain, reply.source, &page);
                         self.receiver.handle_page(step, chain, reply.source, page)
                     }
                     ReplyBody::Chain(items) => {
-                        self.own_chain.handle_page(step, chain, reply.source, items)
+                        self.own_chain.replayer.handle_page(step, chain, reply.source, items)
                     }
+                    ReplyBody::Stored(ack) => self.handle_ack(step, reply.source, ack),
                 }
                 true
             }
@@ -111,6 +133,13 @@ impl LightRoles {
         }
     }
 
+    fn handle_ack(&mut self, step: &Step, source: AccountId, ack: StoreAck) {
+        if ack.verify(step, source) {
+            self.payer.handle_ack(step, source, &ack);
+            self.refiller.handle_ack(step, source, ack);
+        }
+    }
+
     pub fn handle_signed(
         &mut self,
         step: &mut Step,
@@ -118,18 +147,22 @@ impl LightRoles {
         signed: SignedHeader,
     ) {
         self.payer.handle_signed(step, batch_builder, &self.uplink, signed);
+        self.payer.get_request().into_iter().for_each(|it| self.refiller.note_submission(it));
     }
 
     pub fn advance(
         &mut self,
         step: &mut Step,
-        chain: &Chain,
+        chain: &mut Chain,
         batch_builder: &mut BatchBuilder,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         self.uplink.advance(step);
+        self.importer.advance(step, chain, &mut self.receiver, committed)?;
         self.receiver.advance(step, Some(&mut self.uplink));
-        self.own_chain.advance(step, &mut self.uplink, batch_builder);
+        self.late_details.advance(step, committed, Some(&self.uplink))?;
+        self.own_chain.advance(step, &mut self.uplink, &self.payer, batch_builder);
+        self.refiller.advance(step, &mut self.uplink, committed)?;
         if step.state().recovery().is_some() {
             return Ok(());
         }
@@ -137,6 +170,19 @@ impl LightRoles {
         if !self.receiver.is_receiving(step) {
             batch_builder.fail_payments(step);
         }
-        self.payer.advance(step, chain, &mut self.uplink, batch_builder, committed)
+        let is_certified = self.own_chain.is_pending_batch_certified();
+        self.payer.advance(step, chain, &mut self.uplink, batch_builder, committed, is_certified)
+    }
+}
+
+/// Records a payer's progress only while the account has an unsettled payment from it.
+fn record_settled_sequences(step: &mut Step, view: &LightView) {
+    for (&(payer, total, _), &sequence) in view.incoming.iter().zip(&view.settled_sequences) {
+        let (known_sequence, coverage) =
+            (step.state().get_settled_sequence(payer), step.state().get_coverage(Incoming, payer));
+        let has_unsettled = known_sequence < coverage.next_sequence || coverage.total < total;
+        if has_unsettled && known_sequence < sequence {
+            step.record_lazily(LightNodeRecord::SetSettledSequence(payer, sequence));
+        }
     }
 }

@@ -37,7 +37,7 @@ use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::Leader;
-use crate::message::{Bundle, LightMessage, NodeMessage, PeerMessage};
+use crate::message::{Bundle, NodeMessage, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage, TaskOutput};
 use crate::state::{Committed, HistorySink, MemberState};
 use crate::step::StepOptions;
@@ -294,11 +294,7 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_gateway_link(member, is_connected)
             }
             Input::LightView(view) => self.handle_light_view(view),
-            Input::ArchiveReply { to, reply } => {
-                if let Some(leader) = &mut self.leader {
-                    leader.send_light_message(to, LightMessage::Reply(reply));
-                }
-            }
+            Input::ArchiveReply { to, reply } => self.handle_archive_reply(to, reply),
             Input::PeerMessage { from, message } => {
                 self.uplink.has_traffic = true;
                 if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(from)) {
@@ -576,6 +572,14 @@ impl<H: HistoryStore> Node<H> {
             SiblingMessage::Versions { active_version, newest_version } => {
                 self.handle_sibling_versions(from, active_version, newest_version)?
             }
+            SiblingMessage::ArchiveTasks(tasks) => {
+                self.effects.extend(tasks.into_iter().map(Effect::Archive))
+            }
+            SiblingMessage::ArchiveReply { to, reply } => {
+                if let Some(leader) = &mut self.leader {
+                    leader.send_archive_reply(Some(from), to, reply);
+                }
+            }
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,
         }
         Ok(())
@@ -653,7 +657,8 @@ impl<H: HistoryStore> Node<H> {
             rng: StdRng::from_rng(&mut self.rng),
             now: self.now,
         };
-        let leader = Leader::new(options, self.signer.clone(), term, last_index);
+        let mut leader = Leader::new(options, self.signer.clone(), term, last_index);
+        leader.set_siblings(self.list_siblings());
         let leader = self.leader.insert(leader);
         if has_new_accounts {
             leader.postpone_bans();

@@ -149,6 +149,10 @@ pub enum SiblingMessage {
     IntactEntry(Arc<HistoryEntry>),
     /// The format version of the sender's next messages, and the latest one that it supports.
     Versions { active_version: FormatVersion, newest_version: FormatVersion },
+    /// Tasks for the receiver's archive of light accounts.
+    ArchiveTasks(Vec<ArchiveTask>),
+    /// Passes an [`Input::ArchiveReply`] to the leader.
+    ArchiveReply { to: AccountId, reply: QueryReply },
 }
 
 /// Which page of history the leader adds its snapshot to.

@@ -81,6 +81,10 @@ pub trait Signer: Send + Sync {
     fn list_secrets(&self) -> Vec<Digest> {
         vec![self.derive_secret()]
     }
+    /// Returns the X25519 secret keys of the account's first node key and of its latest ones, up to this one.
+    fn list_exchange_keys(&self) -> Vec<Digest> {
+        Vec::new()
+    }
     /// Returns which of its account's node keys this is.
     fn key_version(&self) -> KeyVersion {
         0
@@ -160,6 +164,12 @@ impl SecretKeys {
         PublicKey(self.signing_key.verification_key().into())
     }
 
+    /// The scalar of an Ed25519 key is the first half of this hash (RFC 8032, section 5.1.5).
+    fn derive_exchange_key(&self) -> Digest {
+        let hash = Sha512::digest(self.signing_key.to_bytes());
+        Digest(std::array::from_fn(|index| hash[index]))
+    }
+
     /// Returns the Ed25519 private key as PKCS #8. It also authenticates TLS connections.
     pub fn export_signing_key(&self) -> Vec<u8> {
         [PRIVATE_KEY_PREFIX, &self.signing_key.to_bytes()].concat()
@@ -181,13 +191,12 @@ impl SecretKeys {
 }
 
 impl Signer for SecretKeys {
-    /// This is X25519 on the two Ed25519 keys.
     fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
-        // The scalar of an Ed25519 key is the first half of this hash (RFC 8032, section 5.1.5).
-        let hash = Sha512::digest(self.signing_key.to_bytes());
-        let point =
-            CompressedEdwardsY(remote.0).decompress().expect("a committee has only valid keys");
-        point.to_montgomery().mul_clamped(std::array::from_fn(|index| hash[index])).0
+        remote.compute_shared_secret(&self.derive_exchange_key())
+    }
+
+    fn list_exchange_keys(&self) -> Vec<Digest> {
+        vec![self.derive_exchange_key()]
     }
 
     fn sign(&self, message: &Digest) -> Signature {
@@ -200,6 +209,13 @@ impl Signer for SecretKeys {
 }
 
 impl PublicKey {
+    /// Computes X25519 of this key, which must be valid, and one of [`Signer::list_exchange_keys`].
+    pub fn compute_shared_secret(&self, exchange_key: &Digest) -> [u8; 32] {
+        let point =
+            CompressedEdwardsY(self.0).decompress().expect("an account has only valid keys");
+        point.to_montgomery().mul_clamped(exchange_key.0).0
+    }
+
     /// Returns the key as a SubjectPublicKeyInfo.
     pub fn to_der(&self) -> Vec<u8> {
         [PUBLIC_KEY_PREFIX, &self.0].concat()

@@ -73,7 +73,8 @@ pub enum Domain {
     LedgerLightList = 104,
     CheckpointUpload = 105,
     PairSecret = 110,
-    UploadSignature = 111,
+    ArchiveRequest = 111,
+    ArchiveAck = 112,
 }
 
 /// A SHA-256 output.

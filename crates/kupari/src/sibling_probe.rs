@@ -29,6 +29,9 @@ fn find_listening_replica(
     setup: &Setup,
     is_candidate: impl Fn(ReplicaId) -> bool,
 ) -> Result<Option<ReplicaId>> {
+    if setup.config.is_light_node() {
+        return Ok(None);
+    }
     let addresses = AddressBook::load(&setup.config.address_book_file, &setup.membership)?;
     let is_listening = |replica: ReplicaId| {
         let address = addresses[setup.member.index()].get(usize::from(replica));

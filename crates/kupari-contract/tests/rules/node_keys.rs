@@ -18,7 +18,7 @@ fn get_owner_keys() -> SecretKeys {
 
 fn create_change(keys: Option<&SecretKeys>) -> OwnerAction {
     let create_keys = |keys: &SecretKeys| {
-        NodeKeys::new(&keys.create_member_record(String::new(), 0, 0), keys, Vec::new()).into()
+        NodeKeys::new(&keys.create_member_record(String::new(), 0, 0), keys, keys).into()
     };
     OwnerAction::ChangeNodeKey { owner_key: None, node_keys: keys.map(create_keys) }
 }
@@ -135,7 +135,7 @@ fn later_keys_recover_the_first_secret_and_the_latest_ones() {
     for version in 1..=6 {
         let keys = SecretKeys::from_seed(&[version as u8 + 1; 32]);
         let record = keys.create_member_record(String::new(), 0, 0);
-        let node_keys = NodeKeys::new(&record, &keys, signer.list_secrets());
+        let node_keys = NodeKeys::new(&record, &keys, signer.as_ref());
         assert!(node_keys.wrapped_secrets.iter().all(|it| !secrets.contains(it)));
         let action =
             OwnerAction::ChangeNodeKey { owner_key: None, node_keys: Some(node_keys.into()) };

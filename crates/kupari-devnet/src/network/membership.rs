@@ -178,12 +178,11 @@ impl Devnet {
         if !has_new_key(&membership) && self.is_signer(account) {
             let registry = &membership.registry;
             let old_version = registry.iter_signing_keys(account).count() as u32 - 1;
-            let secrets =
-                registry.create_signer(account, old_version, Arc::new(old_keys)).list_secrets();
+            let old_signer = registry.create_signer(account, old_version, Arc::new(old_keys));
             let record = keys.create_member_record(String::new(), 0, 0);
             let action = OwnerAction::ChangeNodeKey {
                 owner_key: Some(owner_key),
-                node_keys: Some(NodeKeys::new(&record, &keys, secrets).into()),
+                node_keys: Some(NodeKeys::new(&record, &keys, old_signer.as_ref()).into()),
             };
             self.execute_as_owner(&view, account, action).await?;
         }

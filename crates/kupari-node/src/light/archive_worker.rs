@@ -1,6 +1,7 @@
 //! Runs a member's [`ArchiveTask`]s on a thread of their own, in a database that the first task creates.
 //!
-//! An account has six archives, so this one drops tasks when it is overloaded, and syncs only once a second.
+//! All queued tasks share one transaction. An acknowledgement leaves after that is synced, and other writes are
+//! synced within a second. An account has several archives, so this one drops tasks when it is overloaded.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
+use kupari_protocol::message::QueryReply;
 use kupari_protocol::{ArchiveStore, ArchiveTask, Input};
-use kupari_types::LatestMembership;
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::{AccountId, LatestMembership};
 use redb::{
     Database, DatabaseError, Durability, ReadableTable, StorageError, Table, TableDefinition,
 };
@@ -18,10 +20,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tracing::warn;
 
 const FILE_NAME: &str = "light-archive.redb";
-const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("archive-1");
+const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("archive-2");
 const CACHE_BYTES: usize = 32 << 20;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// What a queued task costs beyond its item.
+/// What a queued task costs beyond its encoding.
 const TASK_BYTES: usize = 512;
 const MAX_TRANSACTION_TASK_COUNT: usize = 1_024;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,9 +69,7 @@ impl ArchiveWorker {
         {
             warn!(%error, "cannot start the archive of light accounts");
         }
-        let item_bytes =
-            if let ArchiveTask::Store(item) = &task { get_encoded_size(item) } else { 0 };
-        let cost = u32::try_from(TASK_BYTES + item_bytes).unwrap_or(u32::MAX);
+        let cost = u32::try_from(TASK_BYTES + get_encoded_size(&task)).unwrap_or(u32::MAX);
         if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(cost) {
             // An error means that the thread did not start.
             let _ = self.tasks.send((task, permit));
@@ -87,6 +87,11 @@ impl Worker {
                 return;
             }
         }
+    }
+
+    fn send_reply(&self, (to, reply): (AccountId, QueryReply)) {
+        // An error means that the core has stopped.
+        let _ = self.inputs.blocking_send(Input::ArchiveReply { to, reply });
     }
 
     fn open_database(&self) -> anyhow::Result<Database> {
@@ -111,22 +116,32 @@ impl Worker {
             let first_task = self.tasks.recv_timeout(wait);
             let is_stopping = matches!(first_task, Err(RecvTimeoutError::Disconnected));
             let mut transaction = database.begin_write()?;
-            let mut store = TableStore(transaction.open_table(TABLE)?);
-            let tasks = first_task.into_iter().chain(self.tasks.try_iter());
+            let mut store = TableStore { table: transaction.open_table(TABLE)?, is_changed: false };
+            let (tasks, mut acks) =
+                (first_task.into_iter().chain(self.tasks.try_iter()), Vec::new());
             for (task, _permit) in tasks.take(MAX_TRANSACTION_TASK_COUNT) {
-                if matches!(task, ArchiveTask::Store(_)) {
-                    sync_deadline.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
-                }
-                if let Some((to, reply)) = task.run(self.membership.get(), &mut store)? {
-                    // An error means that the core has stopped.
-                    let _ = self.inputs.blocking_send(Input::ArchiveReply { to, reply });
+                let needs_sync = task.needs_sync();
+                match task.run(self.membership.get(), &mut store)? {
+                    Some(reply) if needs_sync => acks.push(reply),
+                    reply => reply.into_iter().for_each(|reply| self.send_reply(reply)),
                 }
             }
+            let is_changed = store.is_changed;
             drop(store);
-            if sync_deadline.take_if(|it| is_stopping || *it <= Instant::now()).is_none() {
-                transaction.set_durability(Durability::None)?;
+            if is_changed {
+                sync_deadline.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
             }
-            transaction.commit()?;
+            let is_due =
+                |it: &mut Instant| is_stopping || !acks.is_empty() || *it <= Instant::now();
+            if sync_deadline.take_if(is_due).is_some() {
+                transaction.commit()?;
+            } else if is_changed {
+                transaction.set_durability(Durability::None)?;
+                transaction.commit()?;
+            } else {
+                transaction.abort()?;
+            }
+            acks.into_iter().for_each(|ack| self.send_reply(ack));
             if is_stopping {
                 return Ok(());
             }
@@ -134,19 +149,23 @@ impl Worker {
     }
 }
 
-struct TableStore<'a>(Table<'a, &'static [u8], &'static [u8]>);
+struct TableStore<'a> {
+    table: Table<'a, &'static [u8], &'static [u8]>,
+    is_changed: bool,
+}
 
 impl ArchiveStore for TableStore<'_> {
     fn find_next(&self, key: &[u8]) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
-        let entry = self.0.range(key..).and_then(|mut entries| entries.next().transpose());
+        let entry = self.table.range(key..).and_then(|mut entries| entries.next().transpose());
         let entry = entry.map_err(io::Error::other)?;
         Ok(entry.map(|(key, value)| (key.value().to_vec(), value.value().to_vec())))
     }
 
     fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+        self.is_changed = true;
         let result = match value {
-            Some(value) => self.0.insert(key, value),
-            None => self.0.remove(key),
+            Some(value) => self.table.insert(key, value),
+            None => self.table.remove(key),
         };
         result.map(drop).map_err(io::Error::other)
     }

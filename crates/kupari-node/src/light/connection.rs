@@ -1,6 +1,6 @@
 //! The connection between a light node and a gateway.
 //!
-//! Each end sends a hello that names its account, and the TLS handshake then proves that it holds that account's key.
+//! Each end sends a hello that names its account and its format versions, and the TLS handshake then proves that it holds that account's key.
 //! Each frame has a length of four bytes and one [`LightMessage`].
 
 use std::io;
@@ -12,6 +12,7 @@ use futures_util::{SinkExt, StreamExt};
 use kupari_protocol::MAX_PEER_MESSAGE_BYTES;
 use kupari_protocol::message::{LightMessage, MAX_UPLOAD_BYTES};
 use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::FORMAT_VERSIONS;
 use kupari_types::{AccountId, Digest, Membership};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -24,9 +25,8 @@ use crate::transport::tls::{Stream, Tls};
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A light node asks for its status three times as often, and a gateway answers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Changes with every incompatible change of a [`LightMessage`].
-const HELLO_MAGIC: [u8; 8] = *b"kplight1";
-const HELLO_BYTES: usize = 44;
+const HELLO_MAGIC: [u8; 6] = *b"KPLITE";
+const HELLO_BYTES: usize = 46;
 /// What a queued message costs beyond its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
@@ -63,13 +63,10 @@ impl Connection {
         let network_id = *membership.config.network_id();
         socket.set_nodelay(true)?;
         let (mut socket, mut hello) = (BufReader::new(socket), [0; HELLO_BYTES]);
-        socket.write_all(&encode(&(HELLO_MAGIC, network_id, local.0))).await?;
+        let versions = (*FORMAT_VERSIONS.start(), *FORMAT_VERSIONS.end());
+        socket.write_all(&encode(&(HELLO_MAGIC, versions, network_id, local.0))).await?;
         socket.read_exact(&mut hello).await?;
-        let (magic, remote_network_id, remote): ([u8; 8], Digest, u32) = decode(&hello)?;
-        let remote = AccountId(remote);
-        if (magic, remote_network_id) != (HELLO_MAGIC, network_id) {
-            return Err(io::Error::other("the remote end has another protocol or network id"));
-        }
+        let remote = check_hello(&hello, network_id)?;
         let key = membership.registry.find_signing_key(remote);
         let key = (key.filter(|_| remote.is_light() != local.is_light()))
             .ok_or_else(|| io::Error::other(format!("account {remote} is unknown")))?;
@@ -88,6 +85,24 @@ impl Connection {
             writer: MessageWriter { frames: FramedWrite::new(write_half, write_codec), queue },
             queue: MessageQueue { sender, capacity: Semaphore::new(MAX_PEER_MESSAGE_BYTES).into() },
         })
+    }
+}
+
+/// Returns the account that `hello` claims. Both ends send messages of the ledger's active version, and stop if they
+/// lack it, so their ranges only have to overlap.
+fn check_hello(hello: &[u8], network_id: Digest) -> io::Result<AccountId> {
+    let (magic, (first, last), remote_network_id, remote): ([u8; 6], (_, _), Digest, u32) =
+        decode(hello)?;
+    let (own_first, own_last) = FORMAT_VERSIONS.into_inner();
+    if (magic, remote_network_id) != (HELLO_MAGIC, network_id) {
+        Err(io::Error::other("the remote end has another protocol or network id"))
+    } else if own_first.max(first) > own_last.min(last) {
+        Err(io::Error::other(format!(
+            "the remote end supports format versions {first} to {last}, but this program supports \
+             {own_first} to {own_last}"
+        )))
+    } else {
+        Ok(AccountId(remote))
     }
 }
 
@@ -125,5 +140,20 @@ impl MessageQueue {
 
     pub fn is_closed(&self) -> bool {
         self.sender.is_closed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hello_needs_a_common_format_version() {
+        let newest = *FORMAT_VERSIONS.end();
+        for (first, is_expected) in [(newest, true), (newest + 1, false)] {
+            let hello = encode(&(HELLO_MAGIC, (first, newest + 1), Digest::default(), 3_u32));
+            assert_eq!(hello.len(), HELLO_BYTES);
+            assert_eq!(check_hello(&hello, Digest::default()).is_ok(), is_expected);
+        }
     }
 }

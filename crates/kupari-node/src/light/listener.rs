@@ -109,8 +109,10 @@ impl Shared {
             loop {
                 let (message, byte_count) = reader.read_message().await?;
                 let cost = match message {
-                    LightMessage::StatusQuery { .. } => STATUS_COST,
-                    LightMessage::Submit { .. } => SUBMISSION_COST,
+                    LightMessage::StatusQuery { .. } | LightMessage::ShowCertificate(_) => {
+                        STATUS_COST
+                    }
+                    LightMessage::Submit { .. } | LightMessage::Store { .. } => SUBMISSION_COST,
                     _ => QUERY_COST,
                 };
                 let input = Input::PeerMessage { from, message: message.into() };

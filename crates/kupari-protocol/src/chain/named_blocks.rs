@@ -33,6 +33,11 @@ impl NamedBlocks {
         self.requested_height.max(self.quorum_heights.back().copied().unwrap_or(0))
     }
 
+    /// Makes the next headers name at least the block at `height`.
+    pub fn request_height(&mut self, height: u64) {
+        self.requested_height = self.requested_height.max(height);
+    }
+
     /// Returns whether a head that names `block_height` has ignored requests that a quorum has met.
     /// Members may abstain on it for good, and refuse every bundle that has a batch of its payer.
     pub fn is_outdated(&self, block_height: u64) -> bool {
@@ -50,7 +55,7 @@ pub(crate) fn handle_block_request(
     let expiry_ms = step.now_ms() + REQUEST_LIFETIME_INTERVAL_COUNT * step.tuning.gossip_ms;
     chain.named_blocks.requests.insert(from, (height, expiry_ms));
     if height <= get_nameable_height(step) {
-        chain.named_blocks.requested_height = chain.named_blocks.requested_height.max(height);
+        chain.named_blocks.request_height(height);
     }
 }
 

@@ -147,7 +147,7 @@ pub(super) fn create_listing(
             .iter()
             .map(|(payer, _)| payer))
         .chain([step.member])
-        .map(|payer| (payer, statements.get_settled_next_sequence(payer)))
+        .map(|payer| (payer, state.get_settled_sequence(payer)))
         .collect(),
         settled_time_ms: statements.get_settled_time_ms(),
         statement_count: statements.count,

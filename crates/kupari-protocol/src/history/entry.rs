@@ -88,6 +88,8 @@ pub enum HistoryBody {
     Audit(Box<AuditEntry>),
     /// Several locks of one payer that a merge has passed, for its `UncertifiedReceipt`s. This entry has no event.
     LockedChain(Vec<SignedHeader>),
+    /// The index of a light account's own certified header, and what its archives store of it. This entry has no event.
+    ArchiveItem(u64, bytes::Bytes),
 }
 
 impl HistoryBody {
@@ -147,6 +149,11 @@ pub(super) fn create_statement_key(last_sequence: u64) -> Vec<u8> {
 /// Returns the key of a [`HistoryBody::StatementsDiscarded`].
 pub(super) fn create_discard_key(first_number: u64) -> Vec<u8> {
     [&b"d"[..], &first_number.to_be_bytes()].concat()
+}
+
+/// Returns the key of a [`HistoryBody::ArchiveItem`].
+pub(super) fn create_archive_item_key(index: u64) -> Vec<u8> {
+    [&b"A"[..], &index.to_be_bytes()].concat()
 }
 
 impl HistoryEntry {
@@ -239,6 +246,9 @@ impl HistoryEntry {
                     .last()
                     .map(|last| create_locked_chain_key(last.header.payer, last.header.index)),
             );
+        }
+        if let HistoryBody::ArchiveItem(index, _) = self.body {
+            return vec![create_archive_item_key(index)];
         }
         if let HistoryBody::Seal(head) = &self.body {
             return vec![create_seal_key(head.header().payer, get_certified_index(head))];

@@ -9,7 +9,8 @@ use kupari_types::text::is_equivalent;
 use kupari_types::{AccountId, Head, Header, Receipt, SignedHeader};
 
 use super::entry::{
-    create_batch_key, create_discard_key, create_released_lock_key, create_statement_key,
+    create_archive_item_key, create_batch_key, create_discard_key, create_released_lock_key,
+    create_statement_key,
 };
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdKey};
 use crate::api::{PaymentRequest, PaymentStatus, PaymentView, SparseOptions, StatementId};
@@ -168,6 +169,42 @@ pub(crate) fn find_released_lock(
         HistoryBody::ReleasedLock(signed) => Some(signed.clone()),
         _ => None,
     })
+}
+
+/// Returns the index and the bytes of the first [`HistoryBody::ArchiveItem`] at or above `from_index`.
+pub(crate) fn find_archive_item(
+    history: &mut dyn HistoryStore,
+    from_index: u64,
+) -> io::Result<Option<(u64, bytes::Bytes)>> {
+    let [first, last] = [from_index, u64::MAX].map(create_archive_item_key);
+    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
+    Ok(match &history.read(start)?.0.body {
+        HistoryBody::ArchiveItem(index, bytes) => Some((*index, bytes.clone())),
+        _ => None,
+    })
+}
+
+/// Returns the total of `payer` after its last incoming receipt of format 3 that ends at or below `sequence`, or 0.
+pub(crate) fn find_total_before(
+    history: &mut dyn HistoryStore,
+    payer: AccountId,
+    sequence: u64,
+) -> io::Result<u64> {
+    let (mut low, mut high, mut total) = (0, sequence, 0);
+    while low < high {
+        let middle = low.midpoint(high);
+        let start = find_batches(history, payer, middle, 1)?.pop();
+        let entry = start.map(|start| history.read(start)).transpose()?;
+        let receipt = entry.as_ref().and_then(|(entry, _)| entry.find_receipt(payer));
+        match receipt.filter(|receipt| receipt.get_sequences().end <= sequence) {
+            Some(receipt) => {
+                low = receipt.get_sequences().end;
+                total = receipt.get_total_before().unwrap_or(0) + receipt.compute_amount() as u64;
+            }
+            None => high = middle,
+        }
+    }
+    Ok(total)
 }
 
 /// Returns whether the history has the remittances of the incoming batch with this `header`.

@@ -4,10 +4,10 @@ use std::io;
 
 use kupari_replication::Replica;
 use kupari_types::AccountId;
-use kupari_types::ledger::LightView;
+use kupari_types::ledger::{LightView, ReplicaId};
 
 use super::Leader;
-use crate::message::LightMessage;
+use crate::message::{LightMessage, QueryReply};
 use crate::state::Committed;
 
 impl Leader {
@@ -30,9 +30,18 @@ impl Leader {
         }
     }
 
-    /// Sends an answer of this node's archive.
-    pub fn send_light_message(&mut self, to: AccountId, message: LightMessage) {
-        self.step.send(to, message);
+    pub fn set_siblings(&mut self, siblings: Vec<ReplicaId>) {
+        self.gateway.archives.siblings = siblings;
+    }
+
+    /// Sends an answer of the archive of `sibling`, or else of this node's.
+    pub fn send_archive_reply(
+        &mut self,
+        sibling: Option<ReplicaId>,
+        to: AccountId,
+        reply: QueryReply,
+    ) {
+        self.gateway.archives.send_reply(&mut self.step, sibling, to, reply);
     }
 
     /// Replaces [`Leader::advance`] on a light node.
@@ -47,7 +56,7 @@ impl Leader {
         if let Some(light) = &mut self.light {
             light.own_chain.is_resume_requested |=
                 std::mem::take(&mut self.clients.is_resume_requested);
-            light.advance(step, &self.chain, &mut payments.batch_builder, committed)?;
+            light.advance(step, &mut self.chain, &mut payments.batch_builder, committed)?;
         }
         self.feed.statements.advance(step);
         self.feed.checkpointer.advance(step, committed)?;

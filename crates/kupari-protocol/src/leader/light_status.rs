@@ -20,7 +20,7 @@ pub(super) fn get_light_status(
         .or_else(|| find_account_blocker(step))
         .or_else(|| gateway.is_none().then(|| "a gateway".to_owned()))
         .or_else(|| is_chain_sealed(step).then(|| "the ledger's seal of its chain".to_owned()))
-        .or_else(|| light.payer.is_late().then(|| "a certificate of its batch".to_owned()));
+        .or_else(|| light.payer.find_blocker(step).map(str::to_owned));
     let member_count = step.membership.committee.member_count() as u16;
     MemberStatus {
         waiting_on,

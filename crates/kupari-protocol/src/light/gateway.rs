@@ -7,18 +7,17 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch};
+use kupari_types::{AccountId, Batch, CertifiedHeader};
 
-use super::archive::ArchiveTask;
-use super::homes::{is_home, list_homes};
+use super::archive_router::ArchiveRouter;
+use super::late_details::LateDetails;
 use super::message::{
-    ChainItem, EncryptedPage, LightMessage, MAX_PAGE_LENGTH, Query, QueryReply, QuerySubject,
-    ReplyBody, Upload,
+    EncryptedPage, LightMessage, MAX_PAGE_LENGTH, Query, QueryReply, QuerySubject, ReplyBody,
+    StoreRequest,
 };
 use super::receiver::Receiver;
 use super::upload::encrypt_receipts;
 use crate::Effect;
-
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
@@ -26,7 +25,7 @@ use crate::chain::recent::AppliedBatch;
 use crate::chain::rules::validate_batch;
 use crate::feed::backfill::create_receipt_page;
 use crate::history::catch_damage;
-use crate::message::{AggregationMessage, Direction, ReceiptQuery};
+use crate::message::{AggregationMessage, ChainMessage, Direction, ReceiptQuery};
 use crate::safety::Validation;
 use crate::state::Committed;
 use crate::step::Step;
@@ -35,12 +34,17 @@ use crate::step::Step;
 const MAX_QUEUED_QUERY_COUNT: usize = 32_768;
 /// The history reads of one step.
 const STEP_QUERY_COUNT: usize = 32;
+/// The least time between two certificates that the gateway verifies and broadcasts for light nodes.
+const SHOW_INTERVAL_MS: u64 = 50;
 
 pub(crate) struct Gateway {
     /// The queries for the member's own payments, each with the member that forwarded it.
     queries: VecDeque<(AccountId, AccountId, u64)>,
     /// Fetches the payments of light accounts to this member.
     receiver: Receiver,
+    late_details: LateDetails,
+    pub archives: ArchiveRouter,
+    next_show_ms: u64,
 }
 
 fn send_to_light_node(step: &mut Step, to: AccountId, message: LightMessage) {
@@ -51,17 +55,19 @@ fn send_to_light_node(step: &mut Step, to: AccountId, message: LightMessage) {
 
 impl Gateway {
     pub fn new(step: &Step) -> Self {
-        Self { queries: VecDeque::new(), receiver: Receiver::new(step) }
+        Self {
+            queries: VecDeque::new(),
+            receiver: Receiver::new(step),
+            late_details: LateDetails::default(),
+            archives: ArchiveRouter::default(),
+            next_show_ms: 0,
+        }
     }
 
     pub fn handle_cut_change(&mut self, step: &mut Step, change: &CutChange) {
         for AppliedBatch { batch, head } in &change.light_batches {
             let payer = batch.header().payer;
             if payer.is_light() {
-                if is_home(&step.membership, payer, step.member) {
-                    let item = ChainItem::Head(head.clone());
-                    step.effects.push(Effect::Archive(ArchiveTask::Store(item)));
-                }
                 send_to_light_node(step, payer, LightMessage::Certified(head.clone()));
             }
             for payee in batch.payments().iter().map(|row| row.payee) {
@@ -75,14 +81,8 @@ impl Gateway {
         }
         for &payer in change.merged_payers.iter().filter(|payer| payer.is_light()) {
             self.receiver.handle_new_head(step, payer);
-            let Some(entry) = step.state().cut().get_entry(payer) else { continue };
-            send_to_light_node(step, payer, LightMessage::Certified(entry.head.clone()));
-            if is_home(&step.membership, payer, step.member) {
-                let item = match entry.head.header().is_seal() {
-                    true => ChainItem::Seal(entry),
-                    false => ChainItem::Head(entry.head),
-                };
-                step.effects.push(Effect::Archive(ArchiveTask::Store(item)));
+            if let Some(head) = step.state().cut().get_head(payer).cloned() {
+                send_to_light_node(step, payer, LightMessage::Certified(head));
             }
         }
     }
@@ -91,7 +91,7 @@ impl Gateway {
     pub fn handle_light_message(
         &mut self,
         step: &mut Step,
-        chain: &Chain,
+        chain: &mut Chain,
         ranking: &Ranking,
         account: AccountId,
         message: LightMessage,
@@ -105,8 +105,19 @@ impl Gateway {
                 let incoming = totals.filter(|&(_, total)| total > 0).collect();
                 send_to_light_node(step, account, LightMessage::Status { head, incoming });
             }
-            LightMessage::Submit { upload, is_retry } if upload.batch.header().payer == account => {
-                forward_batch(step, chain, ranking, upload, is_retry)
+            LightMessage::Submit { request, archives, is_retry } if request.payer == account => {
+                // The texts leave first, so that a crash of this node rarely separates them from the batch.
+                forward_store_request(step, &request, archives);
+                let batch = request.items.first().map(|item| &item.upload.batch);
+                if let Some(batch) = batch.filter(|batch| batch.header().payer == account) {
+                    forward_batch(step, chain, ranking, batch, is_retry)
+                }
+            }
+            LightMessage::Store { request, archives } if request.payer == account => {
+                forward_store_request(step, &request, archives)
+            }
+            LightMessage::ShowCertificate(certified) => {
+                self.show_certificate(step, chain, certified)
             }
             LightMessage::Query(query)
                 if query.requester == account
@@ -115,6 +126,25 @@ impl Gateway {
                 step.send(query.source, LightMessage::Query(query))
             }
             _ => {}
+        }
+    }
+
+    /// Broadcasts a valid certificate that the cut lacks. Its endorsers then apply their locks, and announce that.
+    fn show_certificate(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        certified: Box<CertifiedHeader>,
+    ) {
+        let (payer, index) = (certified.header.payer, certified.header.index);
+        if step.membership.registry.is_payer(payer)
+            && index > step.state().cut().get_index(payer)
+            && self.next_show_ms <= step.now_ms()
+        {
+            self.next_show_ms = step.now_ms() + SHOW_INTERVAL_MS;
+            if chain.verifier.verify_header(&certified).is_ok() {
+                step.broadcast(ChainMessage::Certified(certified));
+            }
         }
     }
 
@@ -127,21 +157,18 @@ impl Gateway {
         message: LightMessage,
     ) {
         match message {
-            LightMessage::Archive(upload)
-                if is_home(&step.membership, upload.batch.header().payer, step.member) =>
-            {
-                step.effects.push(Effect::Archive(ArchiveTask::Store(ChainItem::Upload(upload))))
-            }
+            LightMessage::Archive(request) => self.archives.store_items(step, from, request),
             LightMessage::Query(query) if query.source == step.member => match query.subject {
                 QuerySubject::Receipts { payer, from_sequence } if payer == step.member => {
                     if query.requester.is_light() && self.queries.len() < MAX_QUEUED_QUERY_COUNT {
                         self.queries.push_back((from, query.requester, from_sequence));
                     }
                 }
-                _ => step.effects.push(Effect::Archive(ArchiveTask::Answer { from, query })),
+                _ => self.archives.answer_query(step, from, query),
             },
             LightMessage::Reply(reply) if reply.source == from => match reply.body {
                 ReplyBody::Receipts(page) if reply.requester == step.member => {
+                    self.late_details.handle_page(step, chain, from, &page);
                     self.receiver.handle_page(step, chain, from, page)
                 }
                 _ if reply.requester.is_light() => {
@@ -154,7 +181,9 @@ impl Gateway {
     }
 
     pub fn advance(&mut self, step: &mut Step, committed: &mut Committed<'_>) -> io::Result<()> {
+        self.archives.flush_tasks(step);
         self.receiver.advance(step, None);
+        self.late_details.advance(step, committed, None)?;
         for (from, payee, from_sequence) in
             self.queries.drain(..self.queries.len().min(STEP_QUERY_COUNT))
         {
@@ -164,7 +193,8 @@ impl Gateway {
             };
             page.receipts.truncate(MAX_PAGE_LENGTH);
             let (payer, receipts) = (step.member, encrypt_receipts(step, payee, page.receipts));
-            let page = EncryptedPage { payer, receipts, next_sequence: page.next_sequence };
+            let page =
+                EncryptedPage { payer, from_sequence, receipts, next_sequence: page.next_sequence };
             let reply =
                 QueryReply { source: payer, requester: payee, body: ReplyBody::Receipts(page) };
             step.send(from, LightMessage::Reply(reply));
@@ -183,15 +213,26 @@ fn is_forwardable(step: &Step, chain: &Chain, batch: &Arc<Batch>) -> bool {
         && batch.signed().verify(&step.membership)
 }
 
-/// Sends a batch that this member could endorse to an aggregator, and its texts to the payer's archives.
+fn forward_store_request(
+    step: &mut Step,
+    request: &Arc<StoreRequest>,
+    mut members: Vec<AccountId>,
+) {
+    members.sort_unstable();
+    members.dedup();
+    members.retain(|&member| step.membership.committee.contains(member));
+    members.into_iter().for_each(|it| step.send(it, LightMessage::Archive(request.clone())));
+}
+
+/// Sends a batch that this member could endorse to an aggregator.
 fn forward_batch(
     step: &mut Step,
     chain: &Chain,
     ranking: &Ranking,
-    upload: Arc<Upload>,
+    batch: &Arc<Batch>,
     is_retry: bool,
 ) {
-    let (batch, payer) = (&upload.batch, upload.batch.header().payer);
+    let payer = batch.header().payer;
     if let Some(head) = step.state().cut().get_head(payer).filter(|_| step.is_applied(batch)) {
         send_to_light_node(step, payer, LightMessage::Certified(head.clone()));
     } else if is_forwardable(step, chain, batch) {
@@ -200,11 +241,6 @@ fn forward_batch(
         for aggregator in backup.into_iter().chain([ranking.select_aggregator(step)]) {
             step.send(aggregator, AggregationMessage::Submit(batch.clone()));
         }
-    } else {
-        return;
-    }
-    for home in list_homes(&step.membership, payer) {
-        step.send(home, LightMessage::Archive(upload.clone()));
     }
 }
 

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use kupari_types::crypto::Signature;
 use kupari_types::encoding::decode_bounded_list;
 use kupari_types::ledger::MAX_LIGHT_ROW_COUNT;
-use kupari_types::{AccountId, Batch, CutEntry, Head, Receipt};
+use kupari_types::{AccountId, Batch, CertifiedHeader, CutEntry, Digest, Head, Receipt};
 
+use super::homes::MAX_ARCHIVE_COUNT;
+use super::index_ranges::IndexRanges;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MAX_PEER_MESSAGE_BYTES, MessageLimits};
@@ -36,10 +38,13 @@ define_tagged_enum! {
             /// The total of each payer. Nothing proves them.
             incoming: Vec<(AccountId, u64)>,
         } = 201,
-        /// Asks a gateway to archive a batch, and to pass it to an aggregator.
+        /// A `Store` that also asks the gateway to pass the request's first batch to an aggregator.
         Submit {
-            /// The batch.
-            upload: Arc<Upload>,
+            /// The batch and its texts.
+            request: Arc<StoreRequest>,
+            /// The members that get `request`.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_ARCHIVE_COUNT>")]
+            archives: Vec<AccountId>,
             /// Whether an earlier attempt has timed out.
             is_retry: bool,
         } = 202,
@@ -52,12 +57,22 @@ define_tagged_enum! {
             /// The new total.
             total: u64,
         } = 204,
-        /// Gives a home gateway a batch for its archive.
-        Archive(Arc<Upload>) = 205,
+        /// Passes a light node's request to a member's archive. Answered with a `Reply`.
+        Archive(Arc<StoreRequest>) = 205,
         /// Goes to its source, through a gateway if a light node asks.
         Query(Query) = 206,
         /// Answers a `Query`, on the reverse path.
         Reply(QueryReply) = 207,
+        /// Asks a gateway to send an `Archive` message to each of several members.
+        Store {
+            /// The contents of that message.
+            request: Arc<StoreRequest>,
+            /// Its recipients.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_ARCHIVE_COUNT>")]
+            archives: Vec<AccountId>,
+        } = 208,
+        /// Asks a gateway to show every member the certificate of a payment to the account.
+        ShowCertificate(Box<CertifiedHeader>) = 209,
     }
 }
 
@@ -68,10 +83,43 @@ pub struct Upload {
     /// For each row, the payee's total after the batch, and the details that both parties can decrypt.
     #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_LIGHT_ROW_COUNT>")]
     pub(crate) rows: Vec<(u64, Bytes)>,
-    /// The header's digest and the failures that it makes final, which only the payer can decrypt.
-    pub(crate) failures: Bytes,
+    /// The index of the **anchor**: the last header below this one that is neither a skip nor a seal, or 0.
+    pub(crate) anchor_index: u64,
+    /// The header's digest, `anchor_index` and the failures that the header makes final. Only the payer can
+    /// decrypt or create this.
+    pub(crate) private: Bytes,
+}
+
+/// One element of an archived chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainItem {
+    pub(crate) upload: Arc<Upload>,
+    /// The batch's certificate, which it may never get.
+    pub(crate) head: Option<Arc<Head>>,
+}
+
+/// A light node's request that an archive store items, and report what it holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoreRequest {
+    pub(crate) payer: AccountId,
+    /// Prevents the replay of an earlier acknowledgement.
+    pub(crate) nonce: Digest,
+    /// Empty in an audit.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_PAGE_LENGTH>")]
+    pub(crate) items: Vec<ChainItem>,
     /// The payer's signature of the other fields, so that no member can replace them in an archive.
     pub(crate) signature: Signature,
+}
+
+/// A member's statement that its archive has synced the items of a [`StoreRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoreAck {
+    /// That of the request.
+    pub nonce: Digest,
+    /// The indexes for which the archive needs no item.
+    pub ranges: IndexRanges,
+    /// Covers the payer and the other fields. The archive leaves it to the member's leader.
+    pub signature: Option<Signature>,
 }
 
 /// A request to the history of a member or to its archive.
@@ -79,6 +127,8 @@ pub struct Upload {
 pub struct Query {
     /// The member that answers.
     pub(crate) source: AccountId,
+    /// Selects the node whose archive answers: the leader for 0, and otherwise one of its siblings.
+    pub(crate) node_offset: u8,
     pub(crate) requester: AccountId,
     pub(crate) subject: QuerySubject,
 }
@@ -91,7 +141,7 @@ pub(crate) enum QuerySubject {
     Chain { from_index: u64 },
 }
 
-/// The answer to a [`Query`]. Its texts are encrypted, so anybody may ask for it.
+/// The answer to a [`Query`] or a [`StoreRequest`]. Its texts are encrypted, so anybody may ask for it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QueryReply {
     pub(crate) source: AccountId,
@@ -103,11 +153,14 @@ pub struct QueryReply {
 pub(crate) enum ReplyBody {
     Receipts(EncryptedPage),
     Chain(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_PAGE_LENGTH>")] Vec<ChainItem>),
+    Stored(StoreAck),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EncryptedPage {
     pub payer: AccountId,
+    /// That of the query.
+    pub from_sequence: u64,
     /// In sequence order: each receipt without its remittances, and their ciphertext.
     #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_PAGE_LENGTH>")]
     pub receipts: Vec<(Receipt, Bytes)>,
@@ -115,21 +168,11 @@ pub(crate) struct EncryptedPage {
     pub next_sequence: u64,
 }
 
-/// One element of an archived chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ChainItem {
-    /// The certificate of a batch.
-    Head(Arc<Head>),
-    /// A batch, which may never have been certified.
-    Upload(Arc<Upload>),
-    /// A seal.
-    Seal(CutEntry),
-}
-
 impl MessageLimits for LightMessage {
     fn get_traffic(&self) -> Traffic {
         let (name, class) = match self {
             Self::Archive(_) => ("light_archive", Repair),
+            Self::Reply(QueryReply { body: ReplyBody::Stored(_), .. }) => ("light_ack", Control),
             Self::Reply(_) => ("light_reply", Repair),
             Self::Query(_) => ("light_query", Control),
             _ => ("light_link", Control),

@@ -3,18 +3,24 @@
 //! A process opens a [`Session`] with a skip once it has something to pay or to fail, so two copies of a disk
 //! never continue the same one. A session also ends when it has been idle, by either clock, because an image of
 //! a hibernated machine may be resumed twice.
+//!
+//! A batch goes to an aggregator and to the account's archives at once. It stays pending until it has both its
+//! certificate and enough acknowledgements, so the ids of a saved payment outlast the node's disk.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{Batch, Header, SignedHeader, Time};
+use kupari_types::{AccountId, Batch, Header, SignedHeader, Time};
 use rand::RngExt;
 
 use super::failures::{finish_listed_failures, list_failures, resolve_cancellations};
-use super::message::{LightMessage, Upload};
+use super::homes::{HOME_COUNT, get_required_ack_count, list_archives};
+use super::message::{ChainItem, LightMessage, StoreAck, StoreRequest, Upload};
 use super::record::LightNodeRecord;
 use super::uplink::Uplink;
+use super::upload::create_nonce;
 use crate::Effect;
 use crate::chain::Chain;
 use crate::chain::seals::is_chain_sealed;
@@ -33,11 +39,16 @@ const SUBMIT_TIMEOUT_MS: u64 = 1_000;
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// After this many attempts, members have probably locked two different headers.
 const SEAL_ATTEMPT_COUNT: u32 = 6;
-/// A skip names a block that members have had time to observe.
-const NAMED_BLOCK_LAG: u64 = 2;
+/// A header names a block of at least this age and depth, which members have had time to observe. That ends
+/// the abstention of a member that was rolled back before it.
+const NAMED_BLOCK_AGE_MS: u64 = 2_000;
+const NAMED_BLOCK_DEPTH: u64 = 2;
 
 struct Outstanding {
     upload: Arc<Upload>,
+    request: Arc<StoreRequest>,
+    /// The members whose archives have synced `request`.
+    acknowledgers: BTreeSet<AccountId>,
     attempt_count: u32,
     sent_ms: u64,
     retry_ms: u64,
@@ -52,6 +63,8 @@ pub(crate) struct LightPayer {
     signed: Option<Header>,
     outstanding: Option<Outstanding>,
     seal_request_height: Option<u64>,
+    /// The number of spares that get each batch, while too few homes answer.
+    spare_count: usize,
 }
 
 impl LightPayer {
@@ -60,14 +73,45 @@ impl LightPayer {
         Self { session: Session::new(inherited), ..Self::default() }
     }
 
-    /// Returns the signed batch that waits for its certificate.
-    pub fn get_outstanding(&self) -> Option<&Arc<Batch>> {
-        Some(&self.outstanding.as_ref()?.upload.batch)
+    /// Returns the upload of the pending batch, if enough archives have it. A closed account may have no gateway,
+    /// and its ids can no longer be paid.
+    pub(super) fn find_archived_upload(&self, step: &Step) -> Option<Arc<Upload>> {
+        let (outstanding, pending) =
+            (self.outstanding.as_ref()?, step.state().outbox().pending().first()?);
+        let is_archived = outstanding.is_archived(step)
+            || step.state().ledger().get_account(step.member).status == AccountStatus::Closed;
+        (is_archived && *outstanding.upload.batch.header() == pending.header)
+            .then(|| outstanding.upload.clone())
     }
 
-    /// Returns whether that batch has timed out.
-    pub fn is_late(&self) -> bool {
-        self.outstanding.as_ref().is_some_and(|outstanding| outstanding.attempt_count > 1)
+    /// Returns what the pending batch lacks, if it has timed out.
+    pub fn find_blocker(&self, step: &Step) -> Option<&'static str> {
+        let outstanding = self.outstanding.as_ref().filter(|it| it.attempt_count > 1)?;
+        Some(match outstanding.is_archived(step) {
+            true => "a certificate of its batch",
+            false => "archives that store its batch",
+        })
+    }
+
+    /// Takes a verified `ack` of the archive of `source`.
+    pub(super) fn handle_ack(&mut self, step: &Step, source: AccountId, ack: &StoreAck) {
+        if let Some(outstanding) =
+            self.outstanding.as_mut().filter(|it| it.request.nonce == ack.nonce)
+            && let archives = list_archives(&step.membership, step.member)
+            && archives.contains(&source)
+        {
+            let acknowledgers = &mut outstanding.acknowledgers;
+            acknowledgers.insert(source);
+            let homes = archives.iter().take(HOME_COUNT).filter(|it| acknowledgers.contains(it));
+            if homes.count() >= get_required_ack_count(&step.membership) {
+                self.spare_count = 0;
+            }
+        }
+    }
+
+    /// Returns the request of the pending batch.
+    pub(super) fn get_request(&self) -> Option<&Arc<StoreRequest>> {
+        Some(&self.outstanding.as_ref()?.request)
     }
 
     pub(super) fn handle_signed(
@@ -80,25 +124,36 @@ impl LightPayer {
         let pending = step.state().outbox().pending().first();
         if let Some(pending) = pending.filter(|pending| pending.header == signed.header) {
             let (payments, remittances) = batch_builder.take_parts(pending);
-            let upload = Upload::new(step, Batch::new(signed, payments), remittances).into();
-            let outstanding = Outstanding { upload, attempt_count: 0, sent_ms: 0, retry_ms: 0 };
-            self.outstanding.insert(outstanding).submit_batch(step, uplink);
+            let upload = Arc::new(Upload::new(step, Batch::new(signed, payments), remittances));
+            let item = ChainItem { upload: upload.clone(), head: None };
+            let outstanding = self.outstanding.insert(Outstanding {
+                upload,
+                request: StoreRequest::new(step, vec![item]),
+                acknowledgers: BTreeSet::new(),
+                attempt_count: 0,
+                sent_ms: 0,
+                retry_ms: 0,
+            });
+            outstanding.submit_batch(step, uplink, self.spare_count);
         }
     }
 
+    /// `is_certified` says whether the pending batch waits only for its archives.
     pub(super) fn advance(
         &mut self,
         step: &mut Step,
-        chain: &Chain,
+        chain: &mut Chain,
         uplink: &mut Uplink,
         batch_builder: &mut BatchBuilder,
         committed: &mut Committed<'_>,
+        is_certified: bool,
     ) -> io::Result<()> {
         if step.state().outbox().pending().is_empty() {
             (self.signed, self.outstanding) = (None, None);
             if !is_chain_sealed(step)
                 && catch_damage(resolve_cancellations(step, committed.history))?.is_ok()
             {
+                chain.named_blocks.request_height(get_named_height(step));
                 self.extend_chain(step, chain, uplink, batch_builder);
             }
         }
@@ -107,7 +162,7 @@ impl LightPayer {
             let permit = self.session.permit_header(self.signed.insert(pending.header.clone()));
             step.after_commit(Action::Sign(permit.expect("it is inherited or in the session")));
         }
-        self.retry_batch(step, uplink);
+        self.retry_batch(step, uplink, is_certified);
         Ok(())
     }
 
@@ -146,10 +201,8 @@ impl LightPayer {
             }
             failures
         } else if has_work(step) {
-            let nonce = step.rng.random();
-            let mut header = get_tip(step, &[]).create_skip_header(SKIPPED_SEQUENCE_COUNT, nonce);
-            let height = step.state().ledger().height.saturating_sub(NAMED_BLOCK_LAG);
-            header.block_height = header.block_height.max(height);
+            let nonce = create_nonce(step).0.as_chunks().0[0];
+            let header = get_tip(step, &[]).create_skip_header(SKIPPED_SEQUENCE_COUNT, nonce);
             record_batch(step, &chain.named_blocks, header, [0; 16], Vec::new());
             batch_builder.reset();
             Vec::new()
@@ -162,9 +215,9 @@ impl LightPayer {
         }
     }
 
-    fn retry_batch(&mut self, step: &mut Step, uplink: &mut Uplink) {
+    fn retry_batch(&mut self, step: &mut Step, uplink: &mut Uplink, is_certified: bool) {
         let Some(outstanding) = &mut self.outstanding else { return };
-        if uplink.gateway().is_none() || is_chain_sealed(step) {
+        if uplink.gateway().is_none() || is_chain_sealed(step) && !is_certified {
             return;
         }
         if outstanding.sent_ms >= uplink.connected_ms() {
@@ -173,10 +226,14 @@ impl LightPayer {
             } else if outstanding.attempt_count > 1 {
                 uplink.change_gateway(step);
             }
+            if !outstanding.is_archived(step) {
+                self.spare_count = self.spare_count.saturating_add(HOME_COUNT);
+            }
         }
-        outstanding.submit_batch(step, uplink);
+        outstanding.submit_batch(step, uplink, self.spare_count);
         let height = step.state().ledger().height;
         if outstanding.attempt_count > SEAL_ATTEMPT_COUNT
+            && !is_certified
             && self.seal_request_height.replace(height) != Some(height)
         {
             let header = outstanding.upload.batch.header();
@@ -188,16 +245,29 @@ impl LightPayer {
 }
 
 impl Outstanding {
-    fn submit_batch(&mut self, step: &mut Step, uplink: &Uplink) {
+    fn is_archived(&self, step: &Step) -> bool {
+        self.acknowledgers.len() >= get_required_ack_count(&step.membership)
+    }
+
+    fn submit_batch(&mut self, step: &mut Step, uplink: &Uplink, spare_count: usize) {
         if uplink.gateway().is_some() {
-            let (upload, is_retry) = (self.upload.clone(), self.attempt_count > 0);
-            uplink.send_message(step, LightMessage::Submit { upload, is_retry });
+            let mut archives = list_archives(&step.membership, step.member);
+            archives.truncate(HOME_COUNT.saturating_add(spare_count));
+            archives.retain(|member| !self.acknowledgers.contains(member));
+            let (request, is_retry) = (self.request.clone(), self.attempt_count > 0);
+            uplink.send_message(step, LightMessage::Submit { request, archives, is_retry });
             let timeout_ms = SUBMIT_TIMEOUT_MS << self.attempt_count.min(MAX_BACKOFF_EXPONENT);
             let timeout_ms = step.rng.random_range(timeout_ms..timeout_ms * 3 / 2);
             (self.sent_ms, self.retry_ms) = (step.now_ms(), step.schedule(timeout_ms));
             self.attempt_count += 1;
         }
     }
+}
+
+fn get_named_height(step: &Step) -> u64 {
+    let interval_ms = step.membership.config.genesis().parameters.block_interval_ms;
+    let depth = NAMED_BLOCK_AGE_MS.div_ceil(interval_ms).max(NAMED_BLOCK_DEPTH);
+    step.state().ledger().height.saturating_sub(depth)
 }
 
 /// Returns whether the account needs a session. Held payments do not, or two copies would take turns for ever.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use kupari_types::ledger::LightView;
 use kupari_types::{AccountId, Receipt};
 
-use super::homes::list_homes;
+use super::homes::list_sources;
 use super::message::{EncryptedPage, LightMessage, Query, QuerySubject};
 use super::record::LightNodeRecord;
 use super::uplink::Uplink;
@@ -38,8 +38,8 @@ struct Fetch {
     gap_ends: BTreeMap<u64, u64>,
     /// Where the latest page has ended, if it was the source's claim that it has nothing before.
     scanned_sequence: u64,
-    /// The source of the outstanding query.
-    source: Option<AccountId>,
+    /// The source and the `from_sequence` of the outstanding query.
+    source: Option<(AccountId, u64)>,
     source_index: usize,
     query_ms: u64,
     /// The queries since the latest progress, and the time that they have been given.
@@ -89,9 +89,7 @@ impl Receiver {
         {
             return;
         }
-        let source_index = step.member.index() + step.now_ms() as usize;
-        let fetch =
-            self.fetches.entry(payer).or_insert_with(|| Fetch { source_index, ..Fetch::default() });
+        let fetch = self.fetches.entry(payer).or_default();
         if total > fetch.claimed_total {
             fetch.claimed_total = total;
             (self.next_scan_ms, self.noticed_ms) = (0, Some(step.now_ms()));
@@ -100,7 +98,11 @@ impl Receiver {
 
     pub(super) fn handle_accepted_totals(&mut self, step: &mut Step, view: &LightView) {
         for &(payer, total, next_sequence) in &view.incoming {
-            raise_total(step, payer, total);
+            let is_certificate_accepted = (step.state().unaccepted_certificates().get(&payer))
+                .is_some_and(|(certified_total, _)| *certified_total <= total);
+            if total > get_proven_total(step, payer) || is_certificate_accepted {
+                step.record(LightNodeRecord::RaiseTotal(payer, total, None));
+            }
             self.handle_notice(step, payer, total);
             if let Some(fetch) = self.fetches.get_mut(&payer) {
                 fetch.add_gap_end(total, next_sequence);
@@ -124,12 +126,13 @@ impl Receiver {
         step: &mut Step,
         chain: &mut Chain,
         source: AccountId,
-        EncryptedPage { payer, receipts, next_sequence }: EncryptedPage,
+        EncryptedPage { payer, from_sequence, receipts, next_sequence }: EncryptedPage,
     ) {
-        let fetch = self.fetches.get_mut(&payer).filter(|fetch| fetch.source == Some(source));
-        let Some(fetch) = fetch else { return };
-        let (first_total, from_sequence) =
-            (get_feed_total(step, payer), fetch.get_from_sequence(step, payer));
+        let fetch = self.fetches.get_mut(&payer);
+        let Some(fetch) = fetch.filter(|it| it.source == Some((source, from_sequence))) else {
+            return;
+        };
+        let first_total = get_feed_total(step, payer);
         let is_empty = receipts.is_empty();
         for receipt in decrypt_receipts(step, payer, receipts) {
             if [receipt.payer(), receipt.payee] != [payer, step.member]
@@ -151,6 +154,13 @@ impl Receiver {
             let delay_ms = RETRY_DELAY_MS << fetch.attempt_count.min(6);
             fetch.query_ms = step.now_ms() + delay_ms.min(QUERY_TIMEOUT_MS);
         }
+    }
+
+    /// Takes a `receipt` that a client has imported into a light node.
+    pub(super) fn handle_import(&mut self, step: &mut Step, chain: &mut Chain, receipt: Receipt) {
+        let payer = receipt.payer();
+        self.fetches.entry(payer).or_default().apply_receipt(step, chain, receipt);
+        self.next_scan_ms = 0;
     }
 
     /// `uplink` is that of a light node. A member asks the sources itself.
@@ -177,10 +187,7 @@ impl Receiver {
             due.into_iter().take(MAX_ACTIVE_QUERY_COUNT.saturating_sub(active_count))
         {
             let query = fetch.create_query(step, payer);
-            match &uplink {
-                Some(uplink) => uplink.send_message(step, LightMessage::Query(query)),
-                None => step.send(query.source, LightMessage::Query(query)),
-            }
+            send_query(step, uplink.as_deref(), query);
             is_gateway_suspect |= fetch.attempt_count.is_multiple_of(GATEWAY_ATTEMPT_COUNT);
         }
         if let Some(uplink) = uplink.as_mut().filter(|_| is_gateway_suspect) {
@@ -192,9 +199,29 @@ impl Receiver {
     }
 }
 
-fn raise_total(step: &mut Step, payer: AccountId, total: u64) {
-    if total > get_proven_total(step, payer) {
-        step.record(LightNodeRecord::RaiseTotal(payer, total));
+/// Returns the query for the receipts of `payer` that goes to its source number `source_index`.
+pub(super) fn create_receipt_query(
+    step: &Step,
+    payer: AccountId,
+    source_index: usize,
+    from_sequence: u64,
+) -> Query {
+    let (source, node_offset) = match payer.is_light() {
+        true => {
+            let sources = list_sources(&step.membership, payer, step.member.index());
+            sources[source_index % sources.len()]
+        }
+        false => (payer, 0),
+    };
+    let subject = QuerySubject::Receipts { payer, from_sequence };
+    Query { source, node_offset, requester: step.member, subject }
+}
+
+/// `uplink` is that of a light node. A member asks the source itself.
+pub(super) fn send_query(step: &mut Step, uplink: Option<&Uplink>, query: Query) {
+    match uplink {
+        Some(uplink) => uplink.send_message(step, LightMessage::Query(query)),
+        None => step.send(query.source, LightMessage::Query(query)),
     }
 }
 
@@ -217,22 +244,12 @@ impl Fetch {
             // Time without a gateway, or behind other queries, does not count.
             self.stalled_ms += (step.now_ms() - self.sent_ms).min(QUERY_TIMEOUT_MS);
         }
-        let source = match payer.is_light() {
-            true => {
-                let homes = list_homes(&step.membership, payer);
-                homes[self.source_index % homes.len()]
-            }
-            false => payer,
-        };
-        (self.source, self.sent_ms) = (Some(source), step.now_ms());
+        let from_sequence = self.get_from_sequence(step, payer);
+        let query = create_receipt_query(step, payer, self.source_index, from_sequence);
+        (self.source, self.sent_ms) = (Some((query.source, from_sequence)), step.now_ms());
         self.query_ms = step.now_ms() + QUERY_TIMEOUT_MS;
         self.attempt_count += 1;
-        let from_sequence = self.get_from_sequence(step, payer);
-        Query {
-            source,
-            requester: step.member,
-            subject: QuerySubject::Receipts { payer, from_sequence },
-        }
+        query
     }
 
     /// Returns `None` if the rest of the page is of no use.
@@ -253,10 +270,12 @@ impl Fetch {
             (&step.state().ledger().governance, &receipt.certified.certificate);
         // A member spends only what its cut has. The keys of an expired epoch prove nothing new.
         if step.member.is_light()
+            && total > get_proven_total(step, payer)
             && (certificate.ledger_signature.is_some()
                 || governance.accepts_certificate(payer, certificate))
         {
-            raise_total(step, payer, total);
+            let certified = Some(Box::new(receipt.certified.clone()));
+            step.record(LightNodeRecord::RaiseTotal(payer, total, certified));
         }
         (total <= get_proven_total(step, payer)).then_some(())?;
         self.claimed_total = self.claimed_total.max(total);
@@ -266,6 +285,13 @@ impl Fetch {
             return None;
         } else if total_before == feed_total && receipt.remittances.is_some() {
             step.record(FeedRecord::Deliver(receipt));
+        } else if total > feed_total && receipt.remittances.is_some() {
+            // An imported receipt has delivered the first payments of this row.
+            let next_sequence = step.state().get_coverage(Incoming, payer).next_sequence;
+            for payment in receipt.select_payments(|sequence| sequence >= next_sequence) {
+                (payment.get_total_before()? == get_feed_total(step, payer)).then_some(())?;
+                step.record(FeedRecord::Deliver(payment));
+            }
         } else if total > feed_total {
             self.add_gap_end(total, sequences.end);
             return None;

@@ -93,7 +93,7 @@ impl<H: HistoryStore> Node<H> {
         Ok(())
     }
 
-    fn list_siblings(&self) -> Vec<ReplicaId> {
+    pub(super) fn list_siblings(&self) -> Vec<ReplicaId> {
         let replicas = self.options.replicas.iter().copied();
         replicas.filter(|&replica| replica != self.options.replica).collect()
     }

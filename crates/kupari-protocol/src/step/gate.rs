@@ -122,18 +122,32 @@ impl Gate {
         ))
     }
 
-    /// Signs the `contents` of a light account's upload, which has its signed header. It is no evidence either.
-    pub fn sign_upload(
+    /// Signs the `contents` of a light account's request to its archives. It is no evidence either.
+    pub fn sign_store_request(
         &self,
         membership: &Membership,
         contents: &impl BorshSerialize,
     ) -> Signature {
         let network_id = membership.config.network_id();
-        self.signer.sign(&Digest::compute(Domain::UploadSignature, &(network_id, contents)))
+        self.signer.sign(&Digest::compute(Domain::ArchiveRequest, &(network_id, contents)))
     }
 
-    pub fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
-        self.signer.compute_shared_secret(remote)
+    /// Signs the `contents` of an archive's answer to such a request.
+    pub fn sign_store_ack(
+        &self,
+        membership: &Membership,
+        contents: &impl BorshSerialize,
+    ) -> Signature {
+        let network_id = membership.config.network_id();
+        self.signer.sign(&Digest::compute(Domain::ArchiveAck, &(network_id, contents)))
+    }
+
+    /// Returns the secrets that `remote` shares with the member's earlier keys, and last with the present one.
+    pub fn list_shared_secrets(&self, remote: &PublicKey) -> Vec<[u8; 32]> {
+        let mut earlier_keys = self.signer.list_exchange_keys();
+        earlier_keys.pop();
+        let earlier = earlier_keys.iter().map(|key| remote.compute_shared_secret(key));
+        earlier.chain([self.signer.compute_shared_secret(remote)]).collect()
     }
 
     /// Signs a header at once, whose descendant is certified.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountStatus, AccountView, AddressRecord, Governance, LedgerStatement, LedgerView,
-    LightAccount, LightAccounts, LightRecord,
+    AccountStatus, AccountView, AddressRecord, FormatVersion, Governance, LedgerStatement,
+    LedgerView, LightAccount, LightAccounts, LightRecord, Upgrade,
 };
 use crate::crypto::PublicKey;
-use crate::{AccountId, CutEntry, Domain, Epoch, LightDirectory, Membership, Roster};
+use crate::{AccountId, CutEntry, Domain, Epoch, LightDirectory, MemberSet, Membership, Roster};
 
 /// The most accounts in a [`LightQuery`] or its answer.
 pub const MAX_LOOKUP_COUNT: usize = 1_024;
@@ -28,6 +28,10 @@ pub struct LightView {
     pub is_halted: bool,
     /// The number of the latest settlement, or 0.
     pub settlement_count: u64,
+    /// The network's active format version.
+    pub active_version: FormatVersion,
+    /// The members whose accounts are closing or closed.
+    pub closed_members: MemberSet,
     /// The committees.
     pub roster: Arc<Roster>,
     /// See [`Governance::first_bonded_epoch`](super::Governance::first_bonded_epoch).
@@ -46,10 +50,12 @@ pub struct LightView {
     pub head: Option<CutEntry>,
     /// Each payer with its nonzero total for the account and its next sequence number in the accepted cut, in payer order.
     pub incoming: Vec<(AccountId, u64, u64)>,
+    /// For each entry of `incoming`, the sequence number below which that payer's payments are settled.
+    pub settled_sequences: Vec<u64>,
 }
 
 impl LedgerView {
-    /// Returns what a light node stores of `light_view`. It shows no other account's state, and no settlement.
+    /// Returns what a light node stores of `light_view`. It shows no other account's funds, and no settlement.
     pub fn from_light_view(membership: &Membership, light_view: &LightView) -> Self {
         let LightView { height, time_ms, is_halted, first_bonded_epoch, id, .. } = *light_view;
         let (record, account) = (light_view.record.clone(), light_view.account.clone());
@@ -57,8 +63,15 @@ impl LedgerView {
         let light =
             LightAccounts::from_single_account(light_view.light_count as usize, id, entry.into());
         let roster = light_view.roster.clone();
-        let view = Self::from_genesis(membership).with_admitted(roster.admitted());
-        let governance = Governance { roster, first_bonded_epoch, ..Governance::default() }.into();
+        let mut view = Self::from_genesis(membership).with_admitted(roster.admitted());
+        for member in light_view.closed_members.iter() {
+            if let Some(account) = view.accounts.get_mut(member.index()) {
+                account.status = AccountStatus::Closed;
+            }
+        }
+        let upgrade = Upgrade { active_version: light_view.active_version, ..Upgrade::default() };
+        let governance =
+            Governance { roster, first_bonded_epoch, upgrade, ..Governance::default() }.into();
         Self { height, time_ms, is_halted, governance, light, ..view }
     }
 }

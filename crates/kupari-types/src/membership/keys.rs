@@ -19,6 +19,9 @@ pub type KeyVersion = u32;
 pub const MAX_KEY_VERSION: KeyVersion = 64;
 /// The most secrets that a replacement passes on.
 pub const MAX_WRAPPED_SECRET_COUNT: usize = 4;
+/// Separate the pads of the two kinds of secret.
+const SECRET_LABEL: &str = "wrapped secret";
+const EXCHANGE_KEY_LABEL: &str = "wrapped exchange key";
 
 /// The public part of a node key that replaces another.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -33,23 +36,26 @@ pub struct NodeKeys {
     /// The member's first [secret](Signer::list_secrets) and its latest ones, encrypted under the new key.
     /// With them its nodes read the backups that other members hold.
     pub wrapped_secrets: Vec<Digest>,
+    /// The same for its [exchange keys](Signer::list_exchange_keys), with which they read the archived texts
+    /// of light accounts.
+    pub wrapped_exchange_keys: Vec<Digest>,
 }
 
 impl NodeKeys {
-    /// Returns the keys in `record`, whose secret keys are `signer`, with the member's `earlier_secrets`.
-    pub fn new(
-        record: &MemberRecord,
-        signer: &dyn Signer,
-        mut earlier_secrets: Vec<Digest>,
-    ) -> Self {
-        while earlier_secrets.len() > MAX_WRAPPED_SECRET_COUNT {
-            earlier_secrets.remove(1);
-        }
+    /// Returns the keys in `record`, whose secret keys are `signer`. They inherit the secrets of `replaced`.
+    pub fn new(record: &MemberRecord, signer: &dyn Signer, replaced: &dyn Signer) -> Self {
+        let wrap_secrets = |label, mut secrets: Vec<Digest>| {
+            while secrets.len() > MAX_WRAPPED_SECRET_COUNT {
+                secrets.remove(1);
+            }
+            apply_pads(signer, label, &secrets)
+        };
         Self {
             signing_key: record.signing_key,
             endorsement_key: record.endorsement_key,
             proof_of_possession: record.proof_of_possession,
-            wrapped_secrets: apply_pads(signer, &earlier_secrets),
+            wrapped_secrets: wrap_secrets(SECRET_LABEL, replaced.list_secrets()),
+            wrapped_exchange_keys: wrap_secrets(EXCHANGE_KEY_LABEL, replaced.list_exchange_keys()),
         }
     }
 
@@ -61,10 +67,10 @@ impl NodeKeys {
 }
 
 /// Encrypts or decrypts `secrets` with one-time pads. The ledger accepts each key in only one replacement.
-fn apply_pads(signer: &dyn Signer, secrets: &[Digest]) -> Vec<Digest> {
+fn apply_pads(signer: &dyn Signer, label: &str, secrets: &[Digest]) -> Vec<Digest> {
     let key = signer.derive_secret();
     let apply_pad = |(index, secret): (usize, &Digest)| {
-        let pad = Digest::compute(Domain::KeyDerivation, &("wrapped secret", key, index as u32));
+        let pad = Digest::compute(Domain::KeyDerivation, &(label, key, index as u32));
         Digest(std::array::from_fn(|offset| secret.0[offset] ^ pad.0[offset]))
     };
     secrets.iter().enumerate().map(apply_pad).collect()
@@ -196,9 +202,12 @@ impl AccountRegistry {
         let index = key_version.checked_sub(1);
         let replacement = index.and_then(|it| self.iter_replacements(account).nth(it as usize));
         let Some(replacement) = replacement else { return keys };
-        let mut secrets = apply_pads(keys.as_ref(), &replacement.wrapped_secrets);
+        let mut secrets = apply_pads(keys.as_ref(), SECRET_LABEL, &replacement.wrapped_secrets);
         secrets.push(keys.derive_secret());
-        Arc::new(ReplacementSigner { keys, key_version, secrets })
+        let mut exchange_keys =
+            apply_pads(keys.as_ref(), EXCHANGE_KEY_LABEL, &replacement.wrapped_exchange_keys);
+        exchange_keys.extend(keys.list_exchange_keys());
+        Arc::new(ReplacementSigner { keys, key_version, secrets, exchange_keys })
     }
 }
 
@@ -208,6 +217,7 @@ struct ReplacementSigner {
     key_version: KeyVersion,
     /// Oldest first, and not empty.
     secrets: Vec<Digest>,
+    exchange_keys: Vec<Digest>,
 }
 
 impl Signer for ReplacementSigner {
@@ -229,6 +239,10 @@ impl Signer for ReplacementSigner {
 
     fn list_secrets(&self) -> Vec<Digest> {
         self.secrets.clone()
+    }
+
+    fn list_exchange_keys(&self) -> Vec<Digest> {
+        self.exchange_keys.clone()
     }
 
     fn key_version(&self) -> KeyVersion {

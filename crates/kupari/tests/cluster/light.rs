@@ -200,3 +200,13 @@ async fn new_firm_opens_an_account_with_two_commands() {
     cluster.wait_for_received_ids(FIRM, 1).await;
     assert_eq!(cluster.list_received(FIRM).await[0].payer, "acme");
 }
+
+#[tokio::test]
+async fn member_reads_archived_texts_after_replacing_its_key() {
+    let cluster = Cluster::start_with(&create_options(1)).await;
+    cluster.kill(&[NodeId::new(1, 0)]).unwrap();
+    cluster.pay("before", FIRM, 1, 5).await;
+    cluster.kill(&FIRM_NODE).unwrap();
+    cluster.rotate_keys(1).await.unwrap();
+    assert_eq!(cluster.wait_for_received_ids(1, 1).await, ["before"]);
+}

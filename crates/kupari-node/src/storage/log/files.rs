@@ -18,7 +18,7 @@ use crate::storage::file::{
 
 /// A file grows to a multiple of this, so that most commits neither allocate nor change its length.
 /// Filling the new part with zeros would double the bytes written, in the same commit on all nodes.
-pub(super) const GROWTH_BYTES: u64 = 256 << 10;
+const GROWTH_BYTES: u64 = 256 << 10;
 
 /// The same for a light node, which writes little, and of which thousands may share a disk.
 const LIGHT_GROWTH_BYTES: u64 = 32 << 10;
@@ -45,7 +45,7 @@ pub(in crate::storage) struct LogFiles {
     modified_at: SystemTime,
 }
 
-fn get_growth_bytes(identity: Identity) -> u64 {
+pub(super) fn get_growth_bytes(identity: Identity) -> u64 {
     if identity.member.is_light() { LIGHT_GROWTH_BYTES } else { GROWTH_BYTES }
 }
 

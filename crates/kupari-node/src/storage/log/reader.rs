@@ -8,7 +8,7 @@ use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::decode;
 
 use super::end_record::{EndRecord, LogEnd};
-use super::files::GROWTH_BYTES;
+use super::files::get_growth_bytes;
 use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES};
 use crate::storage::directory::{END_RECORD_FILE, LOG_FILES};
 use crate::storage::file::{
@@ -224,7 +224,7 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
 
     let mut later_offsets = (offset + SECTOR_BYTES..contents.len()).step_by(SECTOR_BYTES);
     // The length changes atomically, so no crash leaves any other length.
-    let is_truncated = !file_length.is_multiple_of(GROWTH_BYTES);
+    let is_truncated = !file_length.is_multiple_of(get_growth_bytes(id.identity));
     let has_partial_frame = FrameHeader::was_written_at(contents, offset, id);
     let was_durable = later_offsets.any(|later| find_header(later).is_some())
         || (is_truncated && (has_partial_frame || offset >= contents.len()));

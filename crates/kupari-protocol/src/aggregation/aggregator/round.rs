@@ -118,10 +118,15 @@ impl BundleRound {
             // A later certified head and a seal are proof too, as is an abstention that the payer
             // has failed to end.
             let (cut, account) = (step.state().cut(), step.state().ledger().get_account(payer));
+            // An idle light account signs no header, so it ends an abstention only with its next batch.
+            let block_height = match payer.is_light() {
+                true => batch.header().block_height,
+                false => cut.get_block_height(payer),
+            };
             if conflict.is_some()
                 || step.is_applied(batch)
                 || account.generation > batch.header().generation()
-                || chain.named_blocks.is_outdated(cut.get_block_height(payer))
+                || chain.named_blocks.is_outdated(block_height)
                 || *count > step.membership.committee.fault_tolerance()
             {
                 self.proven_payers.insert(payer, conflict);

@@ -22,13 +22,13 @@ impl Simulation {
         }
         let create_keys = |version: KeyVersion| {
             let old_keys = RecordingSigner::from_version(member, version - 1);
-            let secrets = self
-                .membership
-                .registry
-                .create_signer(member, version - 1, old_keys)
-                .list_secrets();
+            let old_keys = self.membership.registry.create_signer(member, version - 1, old_keys);
             let keys = RecordingSigner::from_version(member, version);
-            Box::new(NodeKeys::new(&create_key_record(member, version), keys.as_ref(), secrets))
+            Box::new(NodeKeys::new(
+                &create_key_record(member, version),
+                keys.as_ref(),
+                old_keys.as_ref(),
+            ))
         };
         let owner_key = Some(get_owner_keys(member).get_public_key());
         let action =

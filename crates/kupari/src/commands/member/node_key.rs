@@ -36,8 +36,7 @@ pub(super) async fn change_node_key(args: FreezeArgs, new_key_file: Option<&Path
             "the key in {} has been used before; create one with kupari keys generate",
             path.display()
         );
-        node_keys =
-            Some(NodeKeys::new(&record, &keys, setup.create_signer().list_secrets()).into());
+        node_keys = Some(NodeKeys::new(&record, &keys, setup.create_signer().as_ref()).into());
     }
     let url = owner.ledger.ledger_url.as_ref().unwrap_or(&setup.config.ledger_url);
     let session = LedgerSession::connect(&owner.ledger, url, membership.clone())?;

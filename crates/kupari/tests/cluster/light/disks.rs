@@ -8,7 +8,9 @@ use kupari_client::{MemberClient, NodeClient};
 use kupari_devnet::NodeId;
 
 use super::{FIRM, FIRM_NODE, OTHER_FIRM, create_options};
-use crate::harness::{Cluster, DEPOSIT, EXECUTABLE, TIMEOUT, expect_success, wait_until};
+use crate::harness::{
+    Cluster, DEPOSIT, EXECUTABLE, TIMEOUT, expect_success, run_kupari, wait_until,
+};
 
 async fn assert_not_slashed(cluster: &Cluster) {
     let view = cluster.ledger().get_view().await.unwrap();
@@ -111,4 +113,26 @@ async fn only_one_of_a_payment_and_its_cancellation_by_a_copy_succeeds() {
     }
     assert_eq!(cluster.get_saved_balance(FIRM).await, u128::from(DEPOSIT - saved_count));
     assert_not_slashed(&cluster).await;
+}
+
+#[tokio::test]
+async fn saved_ids_outlast_a_crash_of_all_members_and_a_restore_from_a_backup() {
+    let cluster = Cluster::start_with(&create_options(1)).await;
+    let (config_file, backup) =
+        (cluster.get_process(FIRM_NODE[0]).get_config_file(), cluster.directory().join("backup"));
+    let [config_file, backup] = [&config_file, &backup].map(|path| path.to_str().unwrap());
+    cluster.pay("first", FIRM, 1, 1).await;
+    expect_success(
+        run_kupari(["backup", "--config", config_file, "--output-directory", backup]).await,
+    );
+    let paid = cluster.pay("paid", FIRM, 1, 5).await;
+    let nodes = cluster.list_nodes();
+    cluster.kill(&nodes).unwrap();
+    cluster.wipe(&FIRM_NODE).unwrap();
+    expect_success(
+        run_kupari(["restore", "--config", config_file, "--backup-directory", backup]).await,
+    );
+    cluster.restart_and_wait(&nodes).await;
+    assert_eq!(cluster.pay("paid", FIRM, 1, 5).await.sequence, paid.sequence);
+    assert_eq!(cluster.wait_for_received_ids(1, 2).await, ["first", "paid"]);
 }
