@@ -35,6 +35,7 @@ mod overload;
 mod passive_links;
 mod probe;
 mod reader;
+mod socket_times;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;

@@ -220,7 +220,9 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
                 });
             }
             Frame::Ping(token) => scheduler.handle_ping(from, token),
-            Frame::Ack(token) => scheduler.handle_ack(self.events.now_ms(), from, token),
+            Frame::Ack(token) => {
+                scheduler.handle_ack(self.events.now_ms(), from, token, Default::default())
+            }
         }
         self.flush_host(to);
         None

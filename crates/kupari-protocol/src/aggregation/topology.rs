@@ -5,7 +5,7 @@
 //!
 //! # What a false report can do
 //!
-//! A ping carries a random token, so a peer can lengthen its round trip but not shorten it. The
+//! A peer can lengthen its round trip, but not shorten it below the kernel's measurement. The
 //! distance between two members is the larger of their two figures. So no report makes a member seem
 //! near to an honest one, or changes the distance between two honest ones. A reported quality
 //! applies only to its sender. Reports do move the medians with which a member compares itself, but

@@ -43,6 +43,7 @@ impl Leader {
             connected_peer_count: step.peers.connected_count() - 1,
             is_overloaded: requests.is_overloaded(),
             is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms()),
+            is_cpu_bound: self.aggregation.pacemaker.get_wave(step.now_ms()).is_some(),
             is_turn_near: self
                 .aggregation
                 .ranking

@@ -4,7 +4,8 @@
 //! it retransmits with a backoff of many seconds. So a link that stays silent after a ping is closed,
 //! and dialed again. Silence is counted in ticks, so a node that was itself paused blames nobody.
 //!
-//! A token is random, so a peer can make a round trip look longer than it is, but never shorter.
+//! A token is random, so a peer can make a round trip look longer than it is. By claiming a [`HostDelay`] it can make
+//! it look shorter, but not shorter than the kernel has measured.
 
 use std::collections::VecDeque;
 
@@ -48,7 +49,16 @@ impl PingTiming {
     }
 }
 
-/// The round-trip times of one link, including the time that its ends take to answer.
+/// The part of a round trip that is not the network's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostDelay {
+    /// How long the ping and its acknowledgement have waited for their nodes to read them.
+    pub wait_ms: u64,
+    /// The least that remains of the round trip without that.
+    pub min_round_trip_ms: u64,
+}
+
+/// The round-trip times of one link, without the [`HostDelay`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoundTrip {
     /// The latest measurement.
@@ -182,10 +192,17 @@ impl PingTracker {
     }
 
     /// Returns the repair bytes that `token` acknowledges, and the new measurement.
-    pub fn handle_ack(&mut self, now_ms: u64, token: u32) -> Option<(usize, RoundTrip)> {
+    pub fn handle_ack(
+        &mut self,
+        now_ms: u64,
+        token: u32,
+        host_delay: HostDelay,
+    ) -> Option<(usize, RoundTrip)> {
         let index = self.unanswered.iter().position(|ping| ping.token == token)?;
         self.reset_silence();
-        let latest_ms = now_ms - self.unanswered[index].sent_ms;
+        let elapsed_ms = now_ms - self.unanswered[index].sent_ms;
+        let HostDelay { wait_ms, min_round_trip_ms } = host_delay;
+        let latest_ms = elapsed_ms.saturating_sub(wait_ms).max(min_round_trip_ms.min(elapsed_ms));
         let repair_bytes = self.unanswered.drain(..=index).map(|ping| ping.repair_bytes).sum();
         let mut known_min_ms = self.round_trip.map(|round_trip| round_trip.min_ms);
         if now_ms >= self.period_end_ms {
