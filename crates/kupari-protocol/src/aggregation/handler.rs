@@ -9,6 +9,7 @@ use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
+use crate::chain::pacemaker::wave::Wave;
 use crate::chain::verified::verify_certificate;
 use crate::message::Bundle;
 use crate::step::Step;
@@ -216,7 +217,8 @@ impl Aggregation {
             outcome = self.apply_certificate(step, chain, aggregator, certificate)?;
         }
         if find_certified(&self.certified_roots) == Some(true) {
-            self.ranking.align_turn(step, time_ms);
+            let cycle_ms = self.pacemaker.get_wave(step.now_ms()).map_or(0, Wave::get_cycle_ms);
+            self.ranking.align_turn(step, time_ms, cycle_ms);
         }
         Ok(outcome)
     }

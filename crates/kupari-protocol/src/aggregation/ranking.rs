@@ -64,6 +64,8 @@ pub(crate) struct Ranking {
     clock_offset_ms: i64,
     /// The time in the latest certificate.
     aligned_ms: u64,
+    /// How much longer than otherwise it counts, because the network runs in long waves.
+    cycle_ms: u64,
 }
 
 /// Returns the members in the order of their turns as aggregator. No member can choose this
@@ -86,6 +88,7 @@ impl Ranking {
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
+            cycle_ms: 0,
         }
     }
 
@@ -113,13 +116,14 @@ impl Ranking {
     }
 
     fn is_aligned(&self, step: &Step) -> bool {
-        self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms / 10
+        self.get_time_ms(step).abs_diff(self.aligned_ms)
+            <= step.tuning.rotation_ms / 10 + self.cycle_ms
     }
 
     /// Adopts an aggregator's time, as far as the ledger's clock allows. A Byzantine member can lengthen its
-    /// turn by 1.5 s, or by one block interval at a member that has seen only one block.
-    pub fn align_turn(&mut self, step: &Step, time_ms: u64) {
-        self.aligned_ms = time_ms;
+    /// turn by 1.5 s, or by one block interval at a member that has seen only one block, and by `cycle_ms`.
+    pub fn align_turn(&mut self, step: &Step, time_ms: u64, cycle_ms: u64) {
+        (self.aligned_ms, self.cycle_ms) = (time_ms, cycle_ms);
         // A slightly earlier time is the certificate's transit, and adopting it would add up.
         let is_adopted = time_ms > self.get_time_ms(step) || !self.is_aligned(step);
         if is_adopted && self.clock.is_set() {

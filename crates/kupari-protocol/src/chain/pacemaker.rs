@@ -15,7 +15,7 @@
 //! its own. The network then runs in [waves](wave).
 
 pub(crate) mod ticks;
-mod wave;
+pub(crate) mod wave;
 
 use std::collections::VecDeque;
 

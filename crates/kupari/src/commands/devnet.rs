@@ -14,7 +14,7 @@ use kupari_types::Currency;
 use serde_json::json;
 
 /// The loopback interface is no thin uplink, and relays would only cost the one machine CPU time.
-const LOOPBACK_MAX_DIRECT_BYTES: usize = 100_000_000;
+const LOOPBACK_MAX_DIRECT_BYTES: usize = 1 << 31;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -27,6 +27,8 @@ pub(super) struct Ticker {
     /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
     /// cannot keep postponing the bundle.
     wave_deadline_ms: Option<u64>,
+    /// The payers that were waiting when that was fixed. They have missed the previous bundle.
+    early_payer_count: usize,
     /// By payer: when it was last told the phase of the current interval.
     reported_ms: BTreeMap<AccountId, u64>,
 }
@@ -60,8 +62,16 @@ impl Ticker {
             self.update_interval(now_ms, pacemaker);
             let previous_ms = self.previous.map_or(0, |(previous_ms, _)| previous_ms);
             self.tick_ms = Some(if is_idle {
-                let deadline_ms = *self.wave_deadline_ms.get_or_insert(wave.get_deadline_ms());
-                let launch_ms = wave.get_launch_time_ms(count_payers(), self.last_arrival_ms);
+                let payer_count = count_payers();
+                let deadline_ms = *self.wave_deadline_ms.get_or_insert_with(|| {
+                    self.early_payer_count = payer_count;
+                    wave.get_deadline_ms()
+                });
+                let launch_ms = wave.get_launch_time_ms(
+                    payer_count,
+                    self.early_payer_count,
+                    self.last_arrival_ms,
+                );
                 launch_ms.min(deadline_ms).max(previous_ms + pacemaker.get_idle_interval_ms())
             } else {
                 previous_ms + pacemaker.get_timeout_ms()
