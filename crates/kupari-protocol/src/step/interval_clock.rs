@@ -26,6 +26,9 @@ const START_TIMEOUT_MS: u64 = 5_000;
 const QUORUM_GRACE_MS: u64 = 1_000;
 /// The sources are queried in turn, each once in this time.
 const QUERY_INTERVAL_MS: u64 = 60_000;
+/// While the answers agree with the interval, a large network takes up to this long, at one query per second.
+const MAX_QUERY_INTERVAL_MS: u64 = 5 * QUERY_INTERVAL_MS;
+const RELAXED_QUERY_DELAY_MS: u64 = 1_000;
 /// An older answer is dropped, unless too few sources have a newer one.
 const SAMPLE_LIFETIME_MS: u64 = 10 * QUERY_INTERVAL_MS;
 /// While the interval is wider, the sources without such a narrow answer are queried again.
@@ -69,6 +72,8 @@ pub(crate) struct IntervalClock {
     /// The source of the latest periodic query.
     polled_source: AccountId,
     next_poll_ms: u64,
+    /// Until when the sources are queried at the full rate, because an answer has contradicted the interval.
+    doubted_until_ms: u64,
     next_retry_ms: u64,
     retry_delay_ms: u64,
 }
@@ -90,6 +95,7 @@ impl IntervalClock {
             previous_time: None,
             polled_source: member,
             next_poll_ms: 0,
+            doubted_until_ms: 0,
             next_retry_ms: 0,
             retry_delay_ms: MIN_RETRY_DELAY_MS,
         };
@@ -183,6 +189,10 @@ impl IntervalClock {
         {
             let reading = Reading::new(unix_ms, query_ms, now.monotonic_ms);
             *sample = Some(Sample { query_ms, reading });
+            let answer = reading.extrapolate_to(now.monotonic_ms);
+            if answer.get_gap_ms(self.tally.get_interval(now)) > MAX_STEP_MS {
+                self.doubted_until_ms = now.monotonic_ms + QUERY_INTERVAL_MS;
+            }
             self.count_votes();
             let member_samples = self.iter_member_samples();
             let answer_count = 1 + member_samples.filter(|it| it.query_ms >= self.start_ms).count();
@@ -215,7 +225,11 @@ impl IntervalClock {
                 (2 * self.retry_delay_ms).min(source_count * MAX_RETRY_DELAY_MS_PER_SOURCE);
         }
         if self.next_poll_ms <= now_ms {
-            self.next_poll_ms = now_ms + QUERY_INTERVAL_MS / source_count;
+            let is_relaxed = now_ms >= self.doubted_until_ms;
+            let relaxed_ms = RELAXED_QUERY_DELAY_MS.min(MAX_QUERY_INTERVAL_MS / source_count);
+            let delay_ms =
+                (QUERY_INTERVAL_MS / source_count).max(if is_relaxed { relaxed_ms } else { 0 });
+            self.next_poll_ms = now_ms + delay_ms;
             self.polled_source = AccountId((self.polled_source.0 + 1) % source_count as u32);
             self.drop_stale_sample(now_ms, self.polled_source);
             sources.push(self.polled_source);
