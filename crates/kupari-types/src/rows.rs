@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,6 +16,9 @@ pub const MAX_BATCH_PAYMENTS: usize = 262_144;
 pub const MAX_BATCH_ROWS: usize = 4_096;
 /// Starts the encoding of rows. Every other list starts with a bit count of at most 16.
 const ROWS_MARKER: u8 = 0xFF;
+/// In LEB128, two integers of 32 bits and one of 64.
+const MAX_ROW_BYTES: usize = 20;
+const ROWS_PER_WRITE: usize = 16;
 
 /// All payments of one batch to one payee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,8 +60,8 @@ pub struct RowProof {
 /// A batch of format 1 or 2 has a row for each payment, and so may have several for one payee.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PaymentList {
-    /// Their payees strictly increase. Empty if `legacy` is present.
-    rows: Vec<Row>,
+    /// Their payees strictly increase. Empty if `legacy` is present. Clones share them.
+    rows: Arc<[Row]>,
     /// Never an empty list.
     legacy: Option<Box<SortedPayments>>,
 }
@@ -100,8 +104,7 @@ impl PaymentList {
             }
             next.payee == row.payee
         });
-        rows.shrink_to_fit();
-        Self { rows, legacy: None }
+        Self { rows: rows.into(), legacy: None }
     }
 
     /// Returns the payments of a batch in format 1 or 2, unless there are none.
@@ -109,6 +112,7 @@ impl PaymentList {
         self.legacy.as_deref()
     }
 
+    #[inline]
     pub(crate) fn get_row(&self, index: usize) -> Row {
         match self.as_legacy().map(|payments| payments.get(index)) {
             Some(payment) => Row { payee: payment.payee, payment_count: 1, amount: payment.amount },
@@ -146,7 +150,7 @@ impl PaymentList {
 
     /// Returns the size of the rows in memory, which is about that of their longest encoding.
     pub fn byte_count(&self) -> usize {
-        self.as_legacy().map_or(size_of_val(self.rows.as_slice()), SortedPayments::byte_count)
+        self.as_legacy().map_or(size_of_val(&*self.rows), SortedPayments::byte_count)
     }
 
     /// Iterates over the leaves of `rows_root`, given each row's total after the batch.
@@ -177,7 +181,7 @@ impl PaymentList {
 impl From<SortedPayments> for PaymentList {
     fn from(payments: SortedPayments) -> Self {
         let has_payments = payments.iter().len() > 0;
-        Self { rows: Vec::new(), legacy: has_payments.then(|| Box::new(payments)) }
+        Self { rows: Arc::default(), legacy: has_payments.then(|| Box::new(payments)) }
     }
 }
 
@@ -191,11 +195,24 @@ impl BorshSerialize for PaymentList {
         ROWS_MARKER.serialize(writer)?;
         encode_varint(&(self.rows.len() as u64), writer)?;
         let mut min_payee = 0;
-        for row in &self.rows {
-            for value in [(row.payee.0 - min_payee).into(), row.payment_count.into(), row.amount] {
-                encode_varint::<u64>(&value, writer)?;
+        // One write per byte would take several times as long.
+        let mut buffer = [0; ROWS_PER_WRITE * MAX_ROW_BYTES];
+        for rows in self.rows.chunks(ROWS_PER_WRITE) {
+            let mut length = 0;
+            for row in rows {
+                for mut value in
+                    [(row.payee.0 - min_payee).into(), row.payment_count.into(), row.amount]
+                {
+                    while value >= 0x80 {
+                        buffer[length] = value as u8 | 0x80;
+                        (value, length) = (value >> 7, length + 1);
+                    }
+                    buffer[length] = value as u8;
+                    length += 1;
+                }
+                min_payee = row.payee.0.saturating_add(1);
             }
-            min_payee = row.payee.0.saturating_add(1);
+            writer.write_all(&buffer[..length])?;
         }
         Ok(())
     }
@@ -219,6 +236,6 @@ impl BorshDeserialize for PaymentList {
             rows.push(Row { payee, payment_count, amount });
             min_payee = u64::from(payee.0) + 1;
         }
-        Ok(Self { rows, legacy: None })
+        Ok(Self { rows: rows.into(), legacy: None })
     }
 }

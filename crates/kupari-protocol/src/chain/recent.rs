@@ -42,7 +42,9 @@ impl RecentBatches {
         self.chains.members_mut().resize(account_count, VecDeque::new());
     }
 
-    pub fn push(&mut self, applied: AppliedBatch) {
+    pub fn push(&mut self, mut applied: AppliedBatch) {
+        // The totals after each batch would take several times the memory that `byte_count` counts.
+        applied.batch = applied.batch.clone_without_totals().into();
         let payer = applied.batch.header().payer;
         let proof = &applied.head.certified.proof;
         if payer.is_light() && proof.leaf_index.checked_add(1) == Some(proof.leaf_count) {

@@ -165,7 +165,7 @@ impl<H: HistoryStore> Node<H> {
     pub(super) fn watch_ledger(&mut self) -> Result {
         let (now_ms, height) = (self.now.monotonic_ms, self.get_latest_ledger_view().height);
         self.effects.extend(self.height_poller.poll_query(now_ms, height, &mut self.rng));
-        if self.leader.as_mut().is_some_and(Leader::take_settlement_request) {
+        if self.leader.as_deref_mut().is_some_and(Leader::take_settlement_request) {
             self.watcher.request_settlement();
         }
         let last_index = self.replica.get_last_index();
