@@ -209,7 +209,10 @@ impl LedgerClient {
             let (latest, signature, entries) =
                 page.ok_or(LedgerError::Malformed(StatusCode::OK))?;
             if let Some(entries) = heads.add_page(&latest, entries) {
-                return Ok(LedgerUpdate { view: latest.into(), signature, entries });
+                return Ok(LedgerUpdate {
+                    entries,
+                    ..LedgerUpdate::from_view(latest.into(), signature)
+                });
             }
             (view, has_view) = (latest, true);
         }

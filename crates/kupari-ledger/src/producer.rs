@@ -14,7 +14,8 @@ use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
-    AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
+    AcceptedHeads, BlockId, LedgerSigned, LedgerView, SealedRows, SignedView, UpdateAnswer,
+    UpdateQuery,
 };
 use kupari_types::{AccountId, Cut, Digest, LatestMembership, MemberSet, Membership};
 use tokio::sync::watch;
@@ -45,6 +46,7 @@ pub(crate) struct Publication {
     pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
     accepted: Cut,
+    sealed_rows: SealedRows,
     catalog: Arc<Catalog>,
     /// The views from this height on differ only in their stamps.
     unchanged_height: u64,
@@ -76,6 +78,7 @@ impl Publication {
             accounts_json: serde_json::to_vec(&AccountList::from_view(membership, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
+            sealed_rows: contract.sealed_rows().clone(),
             catalog: catalog.clone(),
             unchanged_height,
             view: view.into(),
@@ -98,12 +101,14 @@ impl Publication {
             }
             false => SignedView::Whole(self.signed_view.clone()),
         };
+        let mut sealed_rows = Vec::new();
         let heads = query.head_indexes.as_ref().map(|head_indexes| {
             let block = self.view.get_block_id();
             let heads = AcceptedHeads::select(block, &self.accepted, head_indexes);
+            sealed_rows = self.sealed_rows.select(&heads.entries);
             LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
         });
-        UpdateAnswer { view, heads }
+        UpdateAnswer { view, heads, sealed_rows }
     }
 }
 

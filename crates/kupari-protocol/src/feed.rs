@@ -12,6 +12,7 @@ pub(crate) mod page_check;
 pub(crate) mod receipt_backup;
 pub(crate) mod record;
 pub(crate) mod request;
+pub(crate) mod row_fetcher;
 pub(crate) mod stalls;
 pub(crate) mod state;
 pub(crate) mod statements;
@@ -22,6 +23,7 @@ use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
 use crate::feed::receipt_backup::{BackupReplica, ReceiptBackup};
+use crate::feed::row_fetcher::RowFetcher;
 use crate::feed::statements::StatementKeeper;
 use crate::step::Step;
 
@@ -31,6 +33,7 @@ pub(crate) struct Feed {
     pub checkpointer: FeedCheckpointer,
     pub backfill: Backfill,
     pub importer: Importer,
+    pub row_fetcher: RowFetcher,
     pub statements: StatementKeeper,
     pub page_checker: PageChecker,
     pub receipt_backup: ReceiptBackup,
@@ -44,6 +47,7 @@ impl Feed {
             checkpointer: FeedCheckpointer::default(),
             backfill: Backfill::default(),
             importer: Importer::default(),
+            row_fetcher: RowFetcher::default(),
             statements: StatementKeeper::new(step),
             page_checker: PageChecker::new(step),
             receipt_backup: ReceiptBackup::default(),

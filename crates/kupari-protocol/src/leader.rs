@@ -298,6 +298,7 @@ impl Leader {
         // The backfill takes the gaps of the inboxes in this step.
         self.feed.importer.advance(step, committed, &mut self.feed.inboxes)?;
         self.feed.inboxes.advance(step, &mut self.chain.fetch_queue, &mut self.feed.backfill);
+        self.feed.row_fetcher.advance(step);
         self.feed.receipt_backup.advance(step, committed.state);
         self.feed.backfill.complete_forgotten_batches(step, committed.history)?;
         self.feed.backfill.advance(

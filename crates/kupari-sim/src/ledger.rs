@@ -126,7 +126,8 @@ impl Simulation {
             let entries = head_indexes.map_or_else(Vec::new, |it| {
                 AcceptedHeads::select(view.get_block_id(), accepted, it).entries
             });
-            let input = Input::LedgerUpdate(LedgerUpdate { view, signature, entries });
+            let sealed_rows = self.ledger.server.contract().sealed_rows().select(&entries);
+            let input = Input::LedgerUpdate(LedgerUpdate { view, signature, entries, sealed_rows });
             let event = Event::Deliver(process.id, input.into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
         }

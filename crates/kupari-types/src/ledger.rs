@@ -51,8 +51,8 @@ pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer, TimeAnswer,
 };
 pub use self::update::{
-    AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer,
-    UpdateQuery,
+    AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SealedRows, SignedCut, SignedView,
+    UpdateAnswer, UpdateQuery,
 };
 pub use self::upgrade::{
     ACTIVATION_BLOCK_COUNT, Activation, FORMAT_VERSION_HEADER, FORMAT_VERSIONS, FormatVersion,

@@ -57,7 +57,7 @@ impl PendingUpdate {
             let signed = signed.expand(Some(step.state().ledger()))?;
             let signature = signed.signature();
             let view = signed.verify(&step.membership)?;
-            Some(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
+            Some(LedgerUpdate::from_view(view.into(), signature))
         });
         // Changes do not fit if the member has observed a later block since, or one of another chain.
         if ledger_update.is_none() && matches!(update.view, Some(SignedView::Whole(_))) {

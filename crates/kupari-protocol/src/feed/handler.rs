@@ -1,6 +1,6 @@
 //! Passes each [`FeedMessage`] to the role that it concerns.
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Receipt};
 
 use super::Feed;
 use super::message::FeedMessage;
@@ -15,6 +15,8 @@ use crate::step::invalid::InvalidData;
 pub(crate) enum FeedJob {
     AnswerReceiptQuery(ReceiptQuery),
     AnswerSealQuery { payer: AccountId, index: u64 },
+    AnswerRowQuery { payer: AccountId, indexes: Vec<u64> },
+    MatchBareReceipts(Vec<Receipt>),
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
 }
@@ -50,8 +52,18 @@ impl Feed {
             FeedMessage::SealQuery { payer, index } => {
                 return Ok(Some(FeedJob::AnswerSealQuery { payer, index }));
             }
+            // The payer may have been admitted in a block that this member lacks.
+            FeedMessage::RowQuery { payer, indexes } => {
+                let is_member = payer.index() < step.membership.registry.account_count();
+                return Ok(is_member.then_some(FeedJob::AnswerRowQuery { payer, indexes }));
+            }
+            FeedMessage::BareReceipts(receipts)
+                if !step.state().unmatched_remittances().is_empty() =>
+            {
+                return Ok(Some(FeedJob::MatchBareReceipts(receipts)));
+            }
             // An answer that nobody waits for.
-            FeedMessage::ReceiptPage(_) => {}
+            FeedMessage::ReceiptPage(_) | FeedMessage::BareReceipts(_) => {}
         }
         Ok(None)
     }

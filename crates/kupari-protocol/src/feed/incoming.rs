@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, Receipt, RemittanceProof};
 
-use self::early::{EarlyRemittances, estimate_memory_bytes};
+use self::early::{Attachment, EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
 use crate::api::MissingRange;
 use crate::chain::apply::{CutChange, IncomingBatch};
@@ -130,7 +130,10 @@ impl Inboxes {
             return;
         }
         self.early.attach_proofs(step, |(payer, index), proof| {
-            self.inboxes.get_mut(&payer).is_some_and(|inbox| inbox.attach_remittances(index, proof))
+            match self.inboxes.get_mut(&payer) {
+                Some(inbox) => inbox.attach_remittances(index, proof),
+                None => Attachment::UnknownBatch(proof),
+            }
         });
         self.inboxes.retain(|&payer, inbox| inbox.advance(step, backfill, payer));
         self.limit_memory();
@@ -166,18 +169,20 @@ impl Inbox {
         true
     }
 
-    /// Returns whether `proof` has the missing remittances of the batch at `index`.
-    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> bool {
+    /// Adds `proof` to the batch at `index`, if it has that batch's missing remittances.
+    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> Attachment {
         let has_index = |batch: &&mut Undelivered| batch.receipt.certified.header.index == index;
-        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else { return false };
+        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else {
+            return Attachment::UnknownBatch(proof);
+        };
         if batch.receipt.remittances.is_some() || !batch.receipt.matches_remittances(&proof) {
-            return false;
+            return Attachment::Rejected;
         }
         let byte_count = estimate_memory_bytes(&proof);
         batch.receipt.remittances = Some(proof);
         batch.byte_count += byte_count;
         self.undelivered_bytes += byte_count;
-        true
+        Attachment::Attached
     }
 
     fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: AccountId) {

@@ -3,6 +3,7 @@
 pub(crate) mod receipts;
 
 use crate::feed::receipt_backup::{MAX_BACKUP_BYTES, MAX_BACKUP_ITEM_COUNT};
+use crate::feed::state::unmatched::MAX_UNMATCHED_COUNT;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
@@ -11,7 +12,9 @@ use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
 use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
-use kupari_types::{AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
+use kupari_types::{
+    AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Receipt, RemittanceProof,
+};
 
 /// The texts of one batch, and their lengths and amounts.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 33 * MAX_BATCH_PAYMENTS;
@@ -31,6 +34,16 @@ define_tagged_enum! {
             /// The remittances.
             proof: RemittanceProof,
         } = 1,
+        /// Asks for the rows that pay the sender in batches of which it has only the remittances.
+        RowQuery {
+            /// The payer of the batches.
+            payer: AccountId,
+            /// The indexes of the batches.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")]
+            indexes: Vec<u64>,
+        } = 138,
+        /// Answers a `RowQuery` with receipts that lack remittances, if the sender has any.
+        BareReceipts(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")] Vec<Receipt>) = 139,
         /// Gives a successor an encrypted receipt of the sender, whose payee is disconnected.
         StoreReceiptBackup(Bytes) = 140,
         /// Asks a successor for the receipts that it stores for the sender.
@@ -53,6 +66,8 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::Remittances { .. } => ("remittances", Bundles, LIFETIME_MS),
+            Self::RowQuery { .. } => ("row_query", Control, LIFETIME_MS),
+            Self::BareReceipts(_) => ("bare_receipts", Repair, LIFETIME_MS),
             Self::StoreReceiptBackup(_) => ("store_receipt_backup", Bundles, LIFETIME_MS),
             Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
             Self::ReceiptBackup(_) => ("receipt_backup", Repair, LIFETIME_MS),
@@ -68,6 +83,9 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptPage(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Kept unverified for 20 s, in 32 MiB for all payers.
             Self::Remittances { .. } => (REMITTANCE_BYTES, Linear),
+            Self::RowQuery { .. } => (8 * MAX_UNMATCHED_COUNT, Paced),
+            // Only a receipt that matches stored remittances is verified, and an invalid one ends the job.
+            Self::BareReceipts(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Only from eight members, and at a fixed rate.
             Self::StoreReceiptBackup(_) => (MAX_BACKUP_BYTES, Linear),
             Self::ReceiptBackupQuery | Self::SealQuery { .. } => (0, Paced),

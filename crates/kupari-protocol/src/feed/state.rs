@@ -4,6 +4,7 @@ pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
 pub(crate) mod statements;
+pub(crate) mod unmatched;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
 use crate::feed::state::statements::Revisions;
+use crate::feed::state::unmatched::UnmatchedRemittances;
 use crate::formats::Section;
 use crate::message::{Direction, ReceiptGap};
 use crate::state::{MemberState, Statements};
@@ -38,6 +40,7 @@ pub(crate) struct FeedState {
     /// The first and last number of each statement that covers lost settlements, oldest first.
     pub statement_gaps: Vec<(u64, u64)>,
     pub receipt_backups: ReceiptBackups,
+    pub unmatched_remittances: UnmatchedRemittances,
 }
 
 impl Section for FeedState {
@@ -59,6 +62,7 @@ impl FeedState {
             payout_backlog: None,
             statement_gaps: Vec::new(),
             receipt_backups: ReceiptBackups::new(),
+            unmatched_remittances: UnmatchedRemittances::new(),
         }
     }
 }

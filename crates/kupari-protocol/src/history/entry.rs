@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, Head, Header, Receipt, ReceiptGroup, SignedHeader};
+use kupari_types::{AccountId, CertifiedRows, Head, Header, Receipt, ReceiptGroup, SignedHeader};
 
 use super::SentBatch;
 use super::forgotten::{
-    UncertifiedReceipt, create_forgotten_head_key, create_locked_chain_key, create_seal_key,
-    create_uncertified_receipt_key, get_certified_index,
+    UncertifiedReceipt, create_forgotten_head_key, create_locked_chain_key, create_rows_key,
+    create_seal_key, create_uncertified_receipt_key, get_certified_index,
 };
 use super::totals::FeedCheckpoint;
 use crate::api::{
@@ -90,6 +90,8 @@ pub enum HistoryBody {
     LockedChain(Vec<SignedHeader>),
     /// The index of a light account's own certified header, and what its archives store of it. This entry has no event.
     ArchiveItem(u64, bytes::Bytes),
+    /// A batch whose payees may have only its remittances. This entry has no event.
+    CertifiedRows(Box<CertifiedRows>),
 }
 
 impl HistoryBody {
@@ -249,6 +251,9 @@ impl HistoryEntry {
         }
         if let HistoryBody::ArchiveItem(index, _) = self.body {
             return vec![create_archive_item_key(index)];
+        }
+        if let HistoryBody::CertifiedRows(rows) = &self.body {
+            return vec![create_rows_key(rows.head.header().payer, rows.head.header().index)];
         }
         if let HistoryBody::Seal(head) = &self.body {
             return vec![create_seal_key(head.header().payer, get_certified_index(head))];

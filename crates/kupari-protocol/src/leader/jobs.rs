@@ -66,6 +66,13 @@ impl Job {
             }
             Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
+            // One scan has queries about several payers.
+            Self::Feed(FeedJob::AnswerRowQuery { payer, .. }) => {
+                (peer, 160 + payer.0 as u8 % 8, None)
+            }
+            Self::Feed(FeedJob::MatchBareReceipts(receipts)) => {
+                (peer, 168 + receipts.first().map_or(0, |it| it.payer().0 as u8 % 8), None)
+            }
         }
     }
 
@@ -91,6 +98,8 @@ impl Job {
             Self::CatchUp(CatchUpJob::ContinueUpdate(update)) => update.byte_count,
             Self::CatchUp(CatchUpJob::ApplyLockReport(report)) => get_encoded_size(report),
             Self::Feed(FeedJob::AnswerReceiptQuery(query)) => get_encoded_size(query),
+            Self::Feed(FeedJob::AnswerRowQuery { indexes, .. }) => get_encoded_size(indexes),
+            Self::Feed(FeedJob::MatchBareReceipts(receipts)) => get_encoded_size(receipts),
             Self::Feed(FeedJob::CheckReceiptPage(page)) => get_encoded_size(page),
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => get_encoded_size(page.get_page()),
             Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
@@ -105,6 +114,7 @@ impl Job {
             | Self::CatchUp(CatchUpJob::ApplyLockReport(_)) => 1,
             Self::CatchUp(CatchUpJob::AnswerCutRequest(_))
             | Self::Feed(FeedJob::AnswerReceiptQuery(_))
+            | Self::Feed(FeedJob::AnswerRowQuery { .. } | FeedJob::MatchBareReceipts(_))
             | Self::SendBundle(_) => 8,
             Self::Feed(FeedJob::CheckReceiptPage(_))
             | Self::Feed(FeedJob::AnswerSealQuery { .. })

@@ -106,7 +106,7 @@ impl<H: HistoryStore> Node<H> {
         if let Some(leader) = &mut self.leader {
             self.watcher.iter_accepted_heads().for_each(|entry| leader.keep_accepted_head(entry));
         }
-        self.ledger_update = Some(LedgerUpdate { entries: Vec::new(), ..update });
+        self.ledger_update = Some(LedgerUpdate::from_view(update.view, update.signature));
     }
 
     pub(super) fn handle_ledger_height(&mut self, answer: &HeightAnswer) {

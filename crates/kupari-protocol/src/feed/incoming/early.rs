@@ -19,6 +19,9 @@ use rand::seq::IndexedRandom;
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::record::ChainRecord;
+use crate::feed::record::FeedRecord;
+use crate::feed::state::unmatched::MAX_UNMATCHED_BYTES;
+use crate::message::Direction::Incoming;
 use crate::step::Step;
 
 /// How many batches beyond its head a payer's remittances are kept for.
@@ -41,6 +44,15 @@ struct Entry {
     fetch_ms: u64,
     received_ms: u64,
     encoded_bytes: usize,
+}
+
+/// What became of a proof whose index the cut has reached.
+pub(super) enum Attachment {
+    Attached,
+    /// The batch has remittances already, or commits to others.
+    Rejected,
+    /// No undelivered batch has the index.
+    UnknownBatch(RemittanceProof),
 }
 
 pub(super) struct EarlyRemittances {
@@ -105,21 +117,31 @@ impl EarlyRemittances {
         }
     }
 
-    /// Passes the proofs of applied batches to `attach`, which returns whether a proof is genuine.
+    /// Passes the proofs of applied batches to `attach`, and keeps those whose batches a merge may have skipped.
     pub fn attach_proofs(
         &mut self,
-        step: &Step,
-        mut attach: impl FnMut((AccountId, u64), RemittanceProof) -> bool,
+        step: &mut Step,
+        mut attach: impl FnMut((AccountId, u64), RemittanceProof) -> Attachment,
     ) {
-        let cut = step.state().cut();
+        let (cut, mut unmatched) = (step.state().cut(), Vec::new());
         for (key, entry) in
             self.entries.extract_if(.., |&(payer, index), _| index <= cut.get_index(payer))
         {
             self.memory_bytes -= entry.memory_bytes;
-            if attach(key, entry.proof) {
-                self.unverified_bytes.add_units(step.now_ms(), key.0, -(entry.memory_bytes as i64));
+            match attach(key, entry.proof) {
+                Attachment::Attached => {
+                    let units = -(entry.memory_bytes as i64);
+                    self.unverified_bytes.add_units(step.now_ms(), key.0, units);
+                }
+                Attachment::UnknownBatch(proof)
+                    if entry.encoded_bytes <= MAX_UNMATCHED_BYTES && may_be_skipped(step, key) =>
+                {
+                    unmatched.push(FeedRecord::KeepUnmatchedRemittances(key, proof));
+                }
+                Attachment::UnknownBatch(_) | Attachment::Rejected => {}
             }
         }
+        unmatched.into_iter().for_each(|record| step.record_lazily(record));
     }
 
     /// Stores the proofs above each payer's head. It runs in the step that locks a batch, so
@@ -170,6 +192,14 @@ impl EarlyRemittances {
     fn remove_entry(&mut self, key: (AccountId, u64)) {
         self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
     }
+}
+
+/// Returns whether the feed may lack the batch of `payer` at `index`, and has kept nothing of it.
+fn may_be_skipped(step: &Step, (payer, index): (AccountId, u64)) -> bool {
+    let state = step.state();
+    state.get_uncovered_amount(Incoming, payer) > 0
+        && state.unmatched_remittances().get(&payer).is_none_or(|it| !it.contains_key(&index))
+        && state.iter_imported_receipts(payer).all(|it| it.certified.header.index != index)
 }
 
 /// Returns how long a member waits for the certificate that follows the remittances of `payer`.

@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::{AccountId, Receipt};
 
 use super::meter::MeteredHistory;
 use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
@@ -14,9 +14,12 @@ use crate::catch_up::audit::{
 use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
+use crate::chain::Chain;
 use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
+use crate::feed::record::FeedRecord;
+use crate::feed::row_fetcher::{attach_unmatched, find_bare_receipts};
 use crate::history::catch_damage;
 use crate::history::forgotten::list_sealed_heads;
 use crate::leader::Leader;
@@ -29,6 +32,8 @@ use crate::step::invalid::InvalidData;
 
 /// An audit continues in a later step once it has been charged this much.
 const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;
+/// The charge for building the tree of one batch's rows, or for checking one receipt against remittances.
+const ROW_TREE_BYTES: usize = 64 << 10;
 
 impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
@@ -107,6 +112,28 @@ impl Leader {
                     for head in heads {
                         step.send(peer, CatchUpMessage::AuditHead(head));
                     }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerRowQuery { payer, indexes }) => {
+                    let (recent, pair) = (&self.chain.recent, [payer, peer]);
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        find_bare_receipts(committed.history, recent, pair, &indexes)
+                    });
+                    let receipts = catch_damage(result)?.unwrap_or_default();
+                    let work_bytes = receipts.len() * ROW_TREE_BYTES;
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(work_bytes));
+                    if !receipts.is_empty() {
+                        step.send(peer, FeedMessage::BareReceipts(receipts));
+                    }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::MatchBareReceipts(receipts)) => {
+                    let work_bytes = receipts.len() * ROW_TREE_BYTES;
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        import_bare_receipts(step, &mut self.chain, committed, receipts)
+                    });
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(work_bytes));
+                    catch_damage(result)?.unwrap_or_default();
                     Ok(())
                 }
                 Job::Payments(PaymentsJob::StoreFailedIds { suffix, is_urgent }) => {
@@ -197,6 +224,25 @@ impl Leader {
         }
         Ok(())
     }
+}
+
+/// Imports those of the `receipts` that match unmatched remittances, up to the first one that is refused.
+fn import_bare_receipts(
+    step: &mut Step,
+    chain: &mut Chain,
+    committed: &mut Committed<'_>,
+    receipts: Vec<Receipt>,
+) -> io::Result<()> {
+    for receipt in receipts {
+        let Some(receipt) = attach_unmatched(step, receipt) else { continue };
+        if let Err(error) = import_receipt(step, chain, committed, &receipt)? {
+            tracing::debug!(?error, "the unmatched remittances yield no receipt");
+            break;
+        }
+        let index = Some(receipt.certified.header.index);
+        step.record(FeedRecord::DropUnmatchedRemittances(receipt.payer(), index));
+    }
+    Ok(())
 }
 
 /// Returns the result of `operation` and the decoded size of the history that it read, which it also

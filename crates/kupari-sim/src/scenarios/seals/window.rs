@@ -291,13 +291,42 @@ fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() -> Outcome {
     recover_ids_from_an_offline_payee(1, true, |_, _| Ok(()))
 }
 
-/// A known issue: the payee has the remittances, but never sees the batches that a seal executes.
+/// The recovering payer finishes the batches, and is then the only member with their rows.
 #[test]
-#[should_panic(expected = "the saved payments")]
-fn payee_without_locks_keeps_the_ids_of_a_sealed_window() {
+fn payee_without_locks_keeps_the_ids_of_a_forgotten_window() -> Outcome {
+    recover_ids_from_an_offline_payee(1, false, |_, _| Ok(()))
+}
+
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_sealed_window() -> Outcome {
     recover_ids_from_an_offline_payee(1, false, |simulation, _| {
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
         simulation.wait_for_seal(PAYER)
     })
-    .unwrap();
+}
+
+/// The payer submits its own window to the seal, so only the ledger has the rows once the payer is wiped.
+#[test]
+fn payee_keeps_the_ids_of_a_sealed_window_that_no_member_has_locked() -> Outcome {
+    for is_payee_paused in [false, true] {
+        let mut simulation = start_network(create_window_config(7))?;
+        simulation.fill_window(&[PAYEE; 6], 6)?;
+        simulation.run_for(200)?;
+        let payee_host = simulation.get_hosts(PAYEE)[0];
+        simulation.set_paused(payee_host, is_payee_paused);
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for("the candidates", |simulation| {
+            let seal = &simulation.ledger.view().get_account(PAYER).seal;
+            seal.as_ref().is_some_and(|seal| seal.candidates.len() == 6)
+        })?;
+        simulation.crash_member(PAYER);
+        simulation.wait_for_seal(PAYER)?;
+        simulation.restore_member(PAYER, DiskImage::default())?;
+        simulation.network.filter = None;
+        simulation.run_for(20_000)?;
+        simulation.set_paused(payee_host, false);
+        assert_eq!(simulation.wait_for_sequences()?, Vec::from_iter(1..=6));
+        simulation.finish_with_details()?;
+    }
+    Ok(())
 }
