@@ -21,6 +21,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The issuer signs the genesis, which sets a minimum bond and forbids the old header formats](decisions/confirmed-genesis.md)
 - [The collapse on a congested site](decisions/congestion.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
+- [Ending an abstention on absent payers](decisions/requested-handovers.md)
 - [Seals that members demand to end a handover](decisions/demanded-seals.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
 - [One duplicate rule](decisions/duplicate-rule.md)
@@ -62,6 +63,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
 - [Upgrading while payments go on](decisions/rolling-upgrades.md)
+- [The ids of batches that a payee never saw](decisions/unmatched-remittances.md)
 - [Rows and receipts in a running network](decisions/rows-and-receipts.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)

@@ -57,6 +57,6 @@ A member keeps the head and the totals of each light account that has paid, and 
 - The node key and the owner key of a light account cannot be replaced, and its bond cannot be raised. Close it, and open another.
 - The ledger keeps no statements for a light account, and a receipt of one cannot prove its settlement.
 - A member that [loses every disk](../../docs/recovery.md#lost-disks) gets no ids back from light accounts, and must reconcile each one that it has paid since its backup.
-- A member that [abstains](../../docs/recovery.md#abstention) does so on each light account until that account's next header, or until a handover has ended. It is not ready for a handover meanwhile.
+- A member that [abstains](../../docs/recovery.md#abstention) does so on each light account until that account's next header, or until the [handover that it requests](requested-handovers.md) has ended.
 - A payment with `on_insufficient_funds: refuse` may be refused although a light account's payment that would fund it is certified, if that has not reached the member yet.
 - An evicted member does not become a light account. It can open one.

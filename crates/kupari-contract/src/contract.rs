@@ -360,6 +360,7 @@ impl Contract {
             Transaction::ConfirmApplication(application) => self.add_application(application),
             Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
             &Transaction::SupportVersion(version) => self.set_member_version(get_sender(), version),
+            Transaction::RequestHandover => Ok(self.request_handover(get_sender())),
             Transaction::Ready => Ok(self.add_ready(get_sender())),
             Transaction::ReportHandover { epoch, requests } => {
                 Ok(self.add_handover_report(get_sender(), *epoch, requests))

@@ -325,6 +325,7 @@ impl Leader {
         );
         self.seals.advance(step, &self.chain, self.payer.submitter.get_outstanding(step.now_ms()));
         self.handover.advance(step, &self.chain);
+        self.catch_up.abstainer.request_handover(step, &self.chain);
         self.catch_up.abstainer.advance(step);
         sample_named_blocks(step, &mut self.chain);
         query_bounds(step, &mut self.chain);

@@ -19,6 +19,7 @@ use rand::RngExt;
 
 use self::settlements::Settlements;
 use self::storage::Storage;
+use crate::byzantine::Behavior;
 use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::host::{HostId, ProcessId};
 use crate::report::{Outcome, require, violation};
@@ -157,7 +158,10 @@ impl Simulation {
     }
 
     pub fn send_transaction(&mut self, host: HostId, transaction: Transaction) {
+        // A script signs such a member's headers, which its node takes for a rollback.
+        let is_scripted = self.has_behavior(self.hosts[host].member, Behavior::Silence);
         if self.ledger.is_reachable(host)
+            && !(is_scripted && transaction == Transaction::RequestHandover)
             && self.has_current_key(host)
             && !self.rng.random_bool(self.network.config.loss_probability)
         {

@@ -182,7 +182,6 @@ impl Simulation {
         require!(
             self.checker.byzantine.contains(payer)
                 || is_hostile(payer)
-                || payer.is_light() && self.is_blocked_by_abstainers(cut, payer)
                 || cut.get_outflow(payer) == chains.cut().get_outflow(payer),
             Progress,
             "member {member} lacks certified payments of {payer}"

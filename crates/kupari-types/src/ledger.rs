@@ -371,6 +371,8 @@ pub enum Transaction {
     SubmitLightLocks(Vec<LightLocks>),
     /// A part of a checkpoint that exceeds one transaction.
     UploadCheckpoint(CheckpointPart),
+    /// Asks for a handover that keeps the committee, and so ends the sender's abstention on absent payers.
+    RequestHandover,
 }
 
 impl Transaction {

@@ -266,8 +266,7 @@ fn is_applicable(
     header: &Header,
     certificate: &Certificate,
 ) -> bool {
-    is_safe_from_release(voter, header)
-        && is_certificate_live(step, voter, header.payer, certificate)
+    is_safe_from_release(voter, header) && is_certificate_live(step, voter, header, certificate)
 }
 
 /// Returns whether no release that the member has missed can have taken the funds of `header`.

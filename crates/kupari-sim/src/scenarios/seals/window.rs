@@ -307,18 +307,18 @@ fn payee_without_locks_keeps_the_ids_of_a_sealed_window() -> Outcome {
 
 /// The payer submits its own window to the seal, so only the ledger has the rows once the payer is wiped.
 #[test]
-fn payee_keeps_the_ids_of_a_sealed_window_that_no_member_has_locked() -> Outcome {
+fn payee_keeps_the_ids_of_a_sealed_window_that_only_its_payer_has_locked() -> Outcome {
     for is_payee_paused in [false, true] {
-        let mut simulation = start_network(create_window_config(7))?;
-        simulation.fill_window(&[PAYEE; 6], 6)?;
-        simulation.run_for(200)?;
+        let mut simulation = start_network(create_window_config(10))?;
+        let batches = simulation.fill_window(&[PAYEE; 6], 6)?;
+        simulation.lock_batches(&batches, &[PAYER])?;
         let payee_host = simulation.get_hosts(PAYEE)[0];
         simulation.set_paused(payee_host, is_payee_paused);
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
-        simulation.wait_for("the candidates", |simulation| {
-            let seal = &simulation.ledger.view().get_account(PAYER).seal;
-            seal.as_ref().is_some_and(|seal| seal.candidates.len() == 6)
-        })?;
+        while simulation.ledger.view().get_account(PAYER).seal.is_none() {
+            simulation.run_for(10)?;
+        }
+        simulation.run_for(simulation.config.parameters.block_interval_ms / 2)?;
         simulation.crash_member(PAYER);
         simulation.wait_for_seal(PAYER)?;
         simulation.restore_member(PAYER, DiskImage::default())?;

@@ -1,0 +1,25 @@
+# The ids of batches that a payee never saw
+
+## The problem
+
+A receipt has two halves. The payer sends the remittances to the payee, and the batch has the rows that they must match. A paused payee can get the first half,
+and then merge the seal that executed the batch without ever seeing the second. It dropped the remittances, which were the only copy once the payer had lost its disks.
+[A review](../reviews/membership-and-light-accounts.md) lost ids that way in 2 of 20 tries.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The payer sends each payee its header and row with the remittances | Several hundred more bytes for every payment, and it still lacks the certificate. Not built. |
+| Members keep the executed batches that they had locked | A payer can submit its own window to the seal and then be wiped, so that no member has it. With one holder among 300, a random query would not find it either. |
+| The ledger serves executed batches for good | It needs another mirrored store and another call, and does not help while the ledger is down. Not built. |
+| **The ledger sends the rows with the seal, and every member keeps them** | Chosen. The ledger keeps them only while the seal is the accepted head, for at most a closing window. Nearly any member can then answer. |
+
+The payee's half stays in its state rather than in its history, bounded at 64 KiB per payer. A payer decides when remittances arrive late, so it could otherwise fill the history.
+
+## The same loss without a seal
+
+By the code, the ids were also lost without retained batches when the recovering payer finished the window itself. It now keeps those rows, and gets the same query.
+An imported receipt also waited until the imports covered everything that the feed lacked. One that proves that it is next is now delivered at once.
+
+Remittances of a batch that was certified normally stay unmatched if the payer has merged past it and no member still retains it. The payer's backup at its successors covers that case.
