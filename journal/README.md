@@ -21,7 +21,6 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The issuer signs the genesis, which sets a minimum bond and forbids the old header formats](decisions/confirmed-genesis.md)
 - [The collapse on a congested site](decisions/congestion.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
-- [Ending an abstention on absent payers](decisions/requested-handovers.md)
 - [Seals that members demand to end a handover](decisions/demanded-seals.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
 - [One duplicate rule](decisions/duplicate-rule.md)
@@ -60,10 +59,10 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Domains in the protocol crate](decisions/protocol-domains.md)
 - [Replacing a node key](decisions/replacing-node-keys.md)
 - [Replication between a member's nodes](decisions/replication.md)
+- [Ending an abstention on absent payers](decisions/requested-handovers.md)
 - [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
 - [Upgrading while payments go on](decisions/rolling-upgrades.md)
-- [The ids of batches that a payee never saw](decisions/unmatched-remittances.md)
 - [Rows and receipts in a running network](decisions/rows-and-receipts.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)
@@ -79,6 +78,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Trusting files, and freezing a release](decisions/trusting-files.md)
 - [The collapse on uneven links](decisions/uneven-links.md)
 - [Ids in several Unicode forms](decisions/unicode-ids.md)
+- [The ids of batches that a payee never saw](decisions/unmatched-remittances.md)
 - [Voting before the history is copied](decisions/voting-before-the-history.md)
 - [A pair's witnesses across a change of the committee](decisions/witness-handover.md)
 - [The other members are a pair's third vote](decisions/witness-register.md)

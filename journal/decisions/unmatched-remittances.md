@@ -17,6 +17,9 @@ and then merge the seal that executed the batch without ever seeing the second. 
 
 The payee's half stays in its state rather than in its history, bounded at 64 KiB per payer. A payer decides when remittances arrive late, so it could otherwise fill the history.
 
+The first version asked for rows 1 s after any merge. A member on a thin link merges all the time, and then received rows that the payers were sending anyway:
+`member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers` failed. Without a seal, the first query now waits for 20 s.
+
 ## The same loss without a seal
 
 By the code, the ids were also lost without retained batches when the recovering payer finished the window itself. It now keeps those rows, and gets the same query.

@@ -38,11 +38,12 @@ def reproduce_bug():
             for node in restored_nodes:
                 node.kill()
             for node, backup_directory in zip(restored_nodes, backup_directories, strict=True):
-                restore_member(cluster, node.member, backup_directory)
+                restore_node(cluster, node, backup_directory)
+                node.start()
             return check_status(payer, restored_nodes)
         for node in restored_nodes:
             restore_member(cluster, node.member, create_backup(cluster, node))
-            require_value(wait_until(lambda: node.call_api("GET", "/readyz").status == 200, 90), "the member is ready")
+            wait_until(lambda: get_member_status(node).get("abstained_payer_count") == 0, 8)
             print_log(
                 f"member {node.member}: /readyz {node.call_api('GET', '/readyz').status}, abstained_payer_count",
                 get_member_status(node).get("abstained_payer_count"),

@@ -41,9 +41,9 @@ define_tagged_enum! {
             /// The indexes of the batches.
             #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")]
             indexes: Vec<u64>,
-        } = 138,
+        } = 136,
         /// Answers a `RowQuery` with receipts that lack remittances, if the sender has any.
-        BareReceipts(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")] Vec<Receipt>) = 139,
+        BareReceipts(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")] Vec<Receipt>) = 137,
         /// Gives a successor an encrypted receipt of the sender, whose payee is disconnected.
         StoreReceiptBackup(Bytes) = 140,
         /// Asks a successor for the receipts that it stores for the sender.

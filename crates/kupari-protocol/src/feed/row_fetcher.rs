@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kupari_types::{AccountId, Receipt};
+use kupari_types::{AccountId, Receipt, get_generation};
 use rand::seq::IndexedRandom;
 
 use crate::chain::recent::RecentBatches;
@@ -22,8 +22,8 @@ use crate::message::Direction::Incoming;
 use crate::message::FeedMessage;
 use crate::step::Step;
 
-/// A payer with its disks supplies the receipts within this time. It doubles after each query.
-const FIRST_QUERY_DELAY_MS: u64 = 1_000;
+/// The time before the first query about a sealed generation. It doubles after each query.
+const SEALED_QUERY_DELAY_MS: u64 = 1_000;
 const SCAN_INTERVAL_MS: u64 = 100;
 const MAX_PAYERS_PER_SCAN: usize = 4;
 /// The number of random members that get each query, besides the payer and this member.
@@ -55,7 +55,13 @@ impl RowFetcher {
         self.schedules.retain(|payer, _| unmatched.contains_key(payer));
         for (&payer, proofs) in unmatched {
             let last_index = proofs.keys().next_back().copied().unwrap_or(0);
-            let (query_ms, delay_ms) = (now_ms + FIRST_QUERY_DELAY_MS, FIRST_QUERY_DELAY_MS);
+            // After any other merge the payer usually has the receipts, and a thin link would carry the rows twice.
+            let head_generation = get_generation(step.state().cut().get_index(payer));
+            let delay_ms = match get_generation(last_index) < head_generation {
+                true => SEALED_QUERY_DELAY_MS,
+                false => step.tuning.details_timeout_ms / 3,
+            };
+            let query_ms = now_ms + delay_ms;
             let schedule =
                 self.schedules.entry(payer).or_insert(Schedule { query_ms, delay_ms, last_index });
             if last_index > schedule.last_index {

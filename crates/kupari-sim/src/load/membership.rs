@@ -115,7 +115,8 @@ impl LoadSimulation {
 
     fn create_update(&self) -> LedgerUpdate {
         let view = self.ledger.view().clone();
-        LedgerUpdate { signature: sign_view(&self.membership, &view), view, entries: Vec::new() }
+        let signature = sign_view(&self.membership, &view);
+        LedgerUpdate::from_view(view, signature)
     }
 
     fn send_update(&mut self, index: usize, update: LedgerUpdate) {
