@@ -1,6 +1,7 @@
 //! The connections of a light node, and the listener and the archive by which a member serves such nodes.
 
 mod archive_worker;
+mod budget;
 mod connection;
 mod gateway_link;
 mod listener;

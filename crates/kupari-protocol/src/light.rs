@@ -21,6 +21,7 @@ pub(crate) mod record;
 mod refill;
 mod replay;
 pub(crate) mod state;
+mod subscribers;
 pub(crate) mod uplink;
 pub(crate) mod upload;
 

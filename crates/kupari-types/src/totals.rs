@@ -48,7 +48,7 @@ impl Totals {
     }
 
     /// Like [`Totals::iter`], but faster and in no particular order.
-    pub(crate) fn visit_pairs(&self, mut visit: impl FnMut(Pair)) {
+    pub fn visit_pairs(&self, mut visit: impl FnMut((AccountId, u64))) {
         self.trie.evaluate().visit_pairs(&mut visit);
     }
 

@@ -13,9 +13,7 @@ use kupari_protocol::message::QueryReply;
 use kupari_protocol::{ArchiveStore, ArchiveTask, Input};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, LatestMembership};
-use redb::{
-    Database, DatabaseError, Durability, ReadableTable, StorageError, Table, TableDefinition,
-};
+use redb::{Database, DatabaseError, ReadableTable, StorageError, Table, TableDefinition};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tracing::warn;
 
@@ -27,6 +25,8 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const TASK_BYTES: usize = 512;
 const MAX_TRANSACTION_TASK_COUNT: usize = 1_024;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between the syncs of a busy archive. A certificate takes longer than this.
+const BUSY_SYNC_INTERVAL: Duration = Duration::from_millis(60);
 
 type QueuedTask = (ArchiveTask, OwnedSemaphorePermit);
 
@@ -108,44 +108,41 @@ impl Worker {
         Ok(result?)
     }
 
+    /// A transaction stays open until its sync is due, because a commit costs more than many tasks.
     fn run_transactions(&self, database: &Database) -> anyhow::Result<()> {
-        let mut sync_deadline = None::<Instant>;
-        loop {
-            let wait = sync_deadline
-                .map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
-            let first_task = self.tasks.recv_timeout(wait);
-            let is_stopping = matches!(first_task, Err(RecvTimeoutError::Disconnected));
-            let mut transaction = database.begin_write()?;
+        let (mut earliest_sync, mut is_stopping) = (Instant::now(), false);
+        while !is_stopping {
+            let transaction = database.begin_write()?;
             let mut store = TableStore { table: transaction.open_table(TABLE)?, is_changed: false };
-            let (tasks, mut acks) =
-                (first_task.into_iter().chain(self.tasks.try_iter()), Vec::new());
-            for (task, _permit) in tasks.take(MAX_TRANSACTION_TASK_COUNT) {
+            let (mut acks, mut sync_deadline) = (Vec::new(), None::<Instant>);
+            for _ in 0..MAX_TRANSACTION_TASK_COUNT {
+                let wait = sync_deadline.map(|it| it.saturating_duration_since(Instant::now()));
+                let result = self.tasks.recv_timeout(wait.unwrap_or(Duration::MAX));
+                is_stopping = matches!(result, Err(RecvTimeoutError::Disconnected));
+                let Ok((task, _permit)) = result else { break };
                 let needs_sync = task.needs_sync();
                 match task.run(self.membership.get(), &mut store)? {
                     Some(reply) if needs_sync => acks.push(reply),
                     reply => reply.into_iter().for_each(|reply| self.send_reply(reply)),
                 }
+                if store.is_changed {
+                    sync_deadline.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
+                }
+                sync_deadline = if acks.is_empty() { sync_deadline } else { Some(earliest_sync) };
             }
             let is_changed = store.is_changed;
             drop(store);
             if is_changed {
-                sync_deadline.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
-            }
-            let is_due =
-                |it: &mut Instant| is_stopping || !acks.is_empty() || *it <= Instant::now();
-            if sync_deadline.take_if(is_due).is_some() {
+                // Only a busy archive waits, so that a single batch is acknowledged at once.
+                let is_busy = acks.len() > 1 || earliest_sync.elapsed() < BUSY_SYNC_INTERVAL / 4;
                 transaction.commit()?;
-            } else if is_changed {
-                transaction.set_durability(Durability::None)?;
-                transaction.commit()?;
+                earliest_sync = Instant::now() + BUSY_SYNC_INTERVAL * u32::from(is_busy);
             } else {
                 transaction.abort()?;
             }
             acks.into_iter().for_each(|ack| self.send_reply(ack));
-            if is_stopping {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 }
 

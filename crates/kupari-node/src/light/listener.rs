@@ -1,4 +1,4 @@
-//! Accepts light nodes while this node leads its member, and limits what each of them sends.
+//! Accepts light nodes while this node leads its member, and gives them turns within one budget.
 
 use std::collections::HashMap;
 use std::io;
@@ -12,10 +12,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 
+use super::budget::{GatewayBudget, HANDSHAKE_COST, estimate_cost};
 use super::connection::{Connection, HANDSHAKE_TIMEOUT, MessageQueue};
 use crate::Setup;
 use crate::transport::tls::Tls;
@@ -24,13 +25,6 @@ use crate::transport::tls::Tls;
 pub(crate) const MAX_CONNECTION_COUNT: usize = 4_096;
 /// A further connection replaces the account's oldest, which may have ended unnoticed.
 const MAX_ACCOUNT_CONNECTION_COUNT: usize = 2;
-/// Each message uses up some of its connection's time, which may run this far ahead of the clock.
-const BURST_TIME: Duration = Duration::from_secs(1);
-const QUERY_COST: Duration = Duration::from_micros(200);
-const SUBMISSION_COST: Duration = Duration::from_millis(5);
-/// The answer visits every payer.
-const STATUS_COST: Duration = Duration::from_millis(250);
-const BYTE_COST: Duration = Duration::from_nanos(250);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct GatewayListener(
@@ -42,6 +36,7 @@ struct Shared {
     member: AccountId,
     membership: LatestMembership,
     tls: Tls,
+    budget: GatewayBudget,
     inputs: mpsc::Sender<Input>,
     /// `None` unless this node leads.
     queues: Mutex<Option<HashMap<AccountId, Vec<MessageQueue>>>>,
@@ -57,7 +52,8 @@ impl GatewayListener {
         inputs: mpsc::Sender<Input>,
     ) -> io::Result<Self> {
         let (member, tls) = (setup.member, Tls::new(&setup.keys).map_err(io::Error::other)?);
-        let shared = Arc::new(Shared { member, membership, tls, inputs, queues: Mutex::default() });
+        let (budget, queues) = (GatewayBudget::new(), Mutex::default());
+        let shared = Arc::new(Shared { member, membership, tls, budget, inputs, queues });
         let task = runtime.spawn(shared.clone().accept_connections(listener));
         Ok(Self(shared, AbortOnDropHandle::new(task)))
     }
@@ -88,6 +84,7 @@ impl Shared {
             };
             while connections.try_join_next().is_some() {}
             if connections.len() < MAX_CONNECTION_COUNT && self.lock_queues().is_some() {
+                self.budget.wait_for_turn(HANDSHAKE_COST).await;
                 let shared = self.clone();
                 connections.spawn(async move {
                     if let Err(error) = shared.run_connection(socket).await {
@@ -105,24 +102,11 @@ impl Shared {
             timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         self.update_queues(from, Some(queue));
         let read_messages = async {
-            let mut used_until = Instant::now();
             loop {
                 let (message, byte_count) = reader.read_message().await?;
-                let cost = match message {
-                    LightMessage::StatusQuery { .. } | LightMessage::ShowCertificate(_) => {
-                        STATUS_COST
-                    }
-                    LightMessage::Submit { .. } | LightMessage::Store { .. } => SUBMISSION_COST,
-                    _ => QUERY_COST,
-                };
+                self.budget.wait_for_turn(estimate_cost(&message, byte_count)).await;
                 let input = Input::PeerMessage { from, message: message.into() };
-                // The channel is fair, so busy connections take turns.
                 self.inputs.send(input).await.map_err(io::Error::other)?;
-                let now = Instant::now();
-                used_until = used_until.max(now) + cost + BYTE_COST * byte_count as u32;
-                if used_until > now + BURST_TIME {
-                    sleep_until(used_until - BURST_TIME).await;
-                }
             }
         };
         let result = tokio::select! {

@@ -239,7 +239,14 @@ impl Aggregator {
         pacemaker: &Pacemaker,
         ranking: &Ranking,
     ) -> Vec<Arc<Bundle>> {
-        self.verify_submissions(step, chain);
+        // Light batches arrive one by one and get no answer, so they wait for the tick to be verified together.
+        if self.queue.is_empty()
+            || self.ticker.poll_tick(step)
+            || self.unverified.iter().any(|(_, batch)| !batch.header().payer.is_light())
+            || self.key_change_count != step.membership.roster().key_changes().len()
+        {
+            self.verify_submissions(step, chain);
+        }
         for index in 0..self.rounds.len() {
             self.advance_round(step, pacemaker, index);
         }

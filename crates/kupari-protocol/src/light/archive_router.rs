@@ -19,14 +19,17 @@ use crate::{Effect, SiblingMessage};
 /// The links between siblings also carry the log, so the archives get this rate, and a burst of one second.
 const SIBLING_BYTES_PER_MS: u64 = 4 << 10;
 const BURST_MS: u64 = 1_000;
+/// The least time between two messages with copies, each of which wakes the siblings.
+const COPY_INTERVAL_MS: u64 = 50;
 /// What a query costs before the size of its answer is known.
 const QUERY_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct ArchiveRouter {
     pub siblings: Vec<ReplicaId>,
-    /// For every sibling, at the end of the step.
+    /// For every sibling.
     copies: Vec<ArchiveTask>,
+    next_copy_ms: u64,
     /// The bytes that the siblings' links have carried, or the allowance that they have left unused.
     used_bytes: u64,
 }
@@ -88,7 +91,8 @@ impl ArchiveRouter {
     }
 
     pub(super) fn flush_tasks(&mut self, step: &mut Step) {
-        if !self.copies.is_empty() {
+        if !self.copies.is_empty() && step.poll_deadline(self.next_copy_ms) {
+            self.next_copy_ms = step.now_ms() + COPY_INTERVAL_MS;
             let message = SiblingMessage::ArchiveTasks(std::mem::take(&mut self.copies));
             let create_effect = |&to| Effect::SendSibling { to, message: message.clone() };
             step.effects.extend(self.siblings.iter().map(create_effect));

@@ -1,13 +1,13 @@
 //! What a member does for light accounts: it forwards their batches and queries, tells them of certificates and
 //! payments, feeds its archive, and answers for its own payments to them.
 //!
-//! It keeps nothing per account. The node's caller drops a message for a light account that is not connected.
+//! The node's caller drops a message for a light account that is not connected.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, CertifiedHeader};
+use kupari_types::{AccountId, Batch, CertifiedHeader, RateLimit};
 
 use super::archive_router::ArchiveRouter;
 use super::late_details::LateDetails;
@@ -16,6 +16,7 @@ use super::message::{
     StoreRequest,
 };
 use super::receiver::Receiver;
+use super::subscribers::Subscribers;
 use super::upload::encrypt_receipts;
 use crate::Effect;
 use crate::aggregation::ranking::Ranking;
@@ -33,13 +34,21 @@ use crate::step::Step;
 /// Enough for every payee of several full batches.
 const MAX_QUEUED_QUERY_COUNT: usize = 32_768;
 /// The history reads of one step.
-const STEP_QUERY_COUNT: usize = 32;
+const STEP_QUERY_COUNT: usize = 16;
+/// The microseconds for answers from the history, so that light accounts cannot keep the member from endorsing.
+const ANSWER_LIMIT: RateLimit = RateLimit::new(500_000, 20_000);
+const ANSWER_COST_US: u64 = 70;
+const RECEIPT_COST_US: u64 = 30;
 /// The least time between two certificates that the gateway verifies and broadcasts for light nodes.
 const SHOW_INTERVAL_MS: u64 = 50;
 
 pub(crate) struct Gateway {
-    /// The queries for the member's own payments, each with the member that forwarded it.
-    queries: VecDeque<(AccountId, AccountId, u64)>,
+    /// The queries for the member's own payments, as the member that forwarded each and its payee. Oldest first.
+    query_order: VecDeque<(AccountId, AccountId)>,
+    /// The `from_sequence` of each. A retry replaces it, and keeps its position.
+    queries: BTreeMap<(AccountId, AccountId), u64>,
+    answer_limit: RateLimit,
+    subscribers: Subscribers,
     /// Fetches the payments of light accounts to this member.
     receiver: Receiver,
     late_details: LateDetails,
@@ -56,7 +65,10 @@ fn send_to_light_node(step: &mut Step, to: AccountId, message: LightMessage) {
 impl Gateway {
     pub fn new(step: &Step) -> Self {
         Self {
-            queries: VecDeque::new(),
+            query_order: VecDeque::new(),
+            queries: BTreeMap::new(),
+            answer_limit: ANSWER_LIMIT,
+            subscribers: Subscribers::default(),
             receiver: Receiver::new(step),
             late_details: LateDetails::default(),
             archives: ArchiveRouter::default(),
@@ -75,8 +87,14 @@ impl Gateway {
                     self.receiver.handle_new_head(step, payer);
                 } else if payee.is_light() && step.tuning.is_gateway {
                     let total = step.state().cut().get_totals(payer).get(payee);
+                    self.subscribers.raise_total(payer, payee, total);
                     send_to_light_node(step, payee, LightMessage::Notice { payer, total });
                 }
+            }
+        }
+        for &payer in &change.merged_payers {
+            for (payee, total) in self.subscribers.merge_payer(step.state().cut(), payer) {
+                send_to_light_node(step, payee, LightMessage::Notice { payer, total });
             }
         }
         for &payer in change.merged_payers.iter().filter(|payer| payer.is_light()) {
@@ -100,9 +118,7 @@ impl Gateway {
             LightMessage::StatusQuery { head_index } => {
                 let cut = step.state().cut();
                 let head = cut.get_entry(account).filter(|it| it.head.header().index > head_index);
-                let payers = cut.iter_payers().take_while(|_| cut.get_inflow(account) > 0);
-                let totals = payers.map(|payer| (payer, cut.get_totals(payer).get(account)));
-                let incoming = totals.filter(|&(_, total)| total > 0).collect();
+                let incoming = self.subscribers.list_totals(step.now_ms(), cut, account);
                 send_to_light_node(step, account, LightMessage::Status { head, incoming });
             }
             LightMessage::Submit { request, archives, is_retry } if request.payer == account => {
@@ -160,8 +176,11 @@ impl Gateway {
             LightMessage::Archive(request) => self.archives.store_items(step, from, request),
             LightMessage::Query(query) if query.source == step.member => match query.subject {
                 QuerySubject::Receipts { payer, from_sequence } if payer == step.member => {
-                    if query.requester.is_light() && self.queries.len() < MAX_QUEUED_QUERY_COUNT {
-                        self.queries.push_back((from, query.requester, from_sequence));
+                    if query.requester.is_light()
+                        && self.queries.len() < MAX_QUEUED_QUERY_COUNT
+                        && self.queries.insert((from, query.requester), from_sequence).is_none()
+                    {
+                        self.query_order.push_back((from, query.requester));
                     }
                 }
                 _ => self.archives.answer_query(step, from, query),
@@ -184,13 +203,17 @@ impl Gateway {
         self.archives.flush_tasks(step);
         self.receiver.advance(step, None);
         self.late_details.advance(step, committed, None)?;
-        for (from, payee, from_sequence) in
-            self.queries.drain(..self.queries.len().min(STEP_QUERY_COUNT))
-        {
+        self.subscribers.remove_expired(step.now_ms());
+        for _ in 0..STEP_QUERY_COUNT {
+            let is_due = |_: &mut _| step.poll_deadline(self.answer_limit.get_ready_ms());
+            let Some((from, payee)) = self.query_order.pop_front_if(is_due) else { return Ok(()) };
+            let from_sequence = self.queries.remove(&(from, payee)).expect("both have each query");
             let query = ReceiptQuery { direction: Direction::Incoming, from_sequence };
             let Ok(mut page) = catch_damage(create_receipt_page(committed, payee, query))? else {
                 continue;
             };
+            let cost_us = ANSWER_COST_US + RECEIPT_COST_US * page.receipts.len() as u64;
+            self.answer_limit.charge_units(step.now_ms(), cost_us);
             page.receipts.truncate(MAX_PAGE_LENGTH);
             let (payer, receipts) = (step.member, encrypt_receipts(step, payee, page.receipts));
             let page =
@@ -199,9 +222,7 @@ impl Gateway {
                 QueryReply { source: payer, requester: payee, body: ReplyBody::Receipts(page) };
             step.send(from, LightMessage::Reply(reply));
         }
-        if !self.queries.is_empty() {
-            step.wake_at(0);
-        }
+        step.wake_at(0);
         Ok(())
     }
 }

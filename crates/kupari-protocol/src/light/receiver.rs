@@ -24,7 +24,11 @@ use crate::step::Step;
 const QUERY_TIMEOUT_MS: u64 = 1_000;
 /// The delay after a useless answer, whose source may not have the certificate yet. It doubles with each.
 const RETRY_DELAY_MS: u64 = 20;
-const MAX_ACTIVE_QUERY_COUNT: usize = 256;
+const MAX_ACTIVE_QUERY_COUNT: usize = 1_024;
+/// A scan visits every fetch, so the next one waits a millisecond for each this many.
+const FETCHES_PER_SCAN_MS: usize = 512;
+/// The queries of one fetch whose answers are still taken after their timeouts.
+const MAX_LATE_QUERY_COUNT: usize = 8;
 /// A light node tries another gateway after this many queries in a row without progress.
 const GATEWAY_ATTEMPT_COUNT: u32 = 12;
 /// How long a new notice delays a refusal for lack of funds.
@@ -40,6 +44,8 @@ struct Fetch {
     scanned_sequence: u64,
     /// The source and the `from_sequence` of the outstanding query.
     source: Option<(AccountId, u64)>,
+    /// The same for the queries that have timed out. Under overload every answer is late.
+    late_queries: Vec<(AccountId, u64)>,
     source_index: usize,
     query_ms: u64,
     /// The queries since the latest progress, and the time that they have been given.
@@ -52,6 +58,7 @@ struct Fetch {
 pub(crate) struct Receiver {
     fetches: BTreeMap<AccountId, Fetch>,
     next_scan_ms: u64,
+    earliest_scan_ms: u64,
     noticed_ms: Option<u64>,
 }
 
@@ -128,10 +135,12 @@ impl Receiver {
         source: AccountId,
         EncryptedPage { payer, from_sequence, receipts, next_sequence }: EncryptedPage,
     ) {
-        let fetch = self.fetches.get_mut(&payer);
-        let Some(fetch) = fetch.filter(|it| it.source == Some((source, from_sequence))) else {
+        let Some(fetch) = self.fetches.get_mut(&payer) else { return };
+        let is_late = fetch.source != Some((source, from_sequence));
+        let is_answered = |query: &mut _| *query == (source, from_sequence);
+        if is_late && fetch.late_queries.extract_if(.., is_answered).next().is_none() {
             return;
-        };
+        }
         let first_total = get_feed_total(step, payer);
         let is_empty = receipts.is_empty();
         for receipt in decrypt_receipts(step, payer, receipts) {
@@ -142,6 +151,9 @@ impl Receiver {
             }
         }
         let has_progress = get_feed_total(step, payer) > first_total;
+        if is_late && !has_progress {
+            return;
+        }
         // A member's history is scanned in pages, some of which have nothing for this payee.
         let is_scanning = is_empty && !payer.is_light() && next_sequence > from_sequence;
         (fetch.source, self.next_scan_ms) = (None, 0);
@@ -167,10 +179,11 @@ impl Receiver {
     pub fn advance(&mut self, step: &mut Step, mut uplink: Option<&mut Uplink>) {
         if self.fetches.is_empty()
             || uplink.as_ref().is_some_and(|uplink| uplink.gateway().is_none())
-            || !step.poll_deadline(self.next_scan_ms)
+            || !step.poll_deadline(self.next_scan_ms.max(self.earliest_scan_ms))
         {
             return;
         }
+        self.earliest_scan_ms = step.now_ms() + (self.fetches.len() / FETCHES_PER_SCAN_MS) as u64;
         self.fetches.retain(|&payer, fetch| {
             if fetch.stalled_ms >= step.tuning.details_timeout_ms {
                 fetch.report_gap(step, payer);
@@ -246,6 +259,8 @@ impl Fetch {
         }
         let from_sequence = self.get_from_sequence(step, payer);
         let query = create_receipt_query(step, payer, self.source_index, from_sequence);
+        self.late_queries.truncate(MAX_LATE_QUERY_COUNT - 1);
+        self.late_queries.splice(..0, self.source);
         (self.source, self.sent_ms) = (Some((query.source, from_sequence)), step.now_ms());
         self.query_ms = step.now_ms() + QUERY_TIMEOUT_MS;
         self.attempt_count += 1;

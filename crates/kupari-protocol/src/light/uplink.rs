@@ -6,7 +6,7 @@ use super::message::LightMessage;
 use crate::Effect;
 use crate::step::Step;
 
-/// A gateway that merges a cut sends no notices, so the node asks again after this time.
+/// A notice may be lost, so the node asks again after this time.
 const STATUS_INTERVAL_MS: u64 = 20_000;
 const STATUS_TIMEOUT_MS: u64 = 5_000;
 /// The node keeps a gateway for at least this long, because a handshake is expensive for both.

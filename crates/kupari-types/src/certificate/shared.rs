@@ -29,3 +29,28 @@ impl SharedCertificates {
         newer.insert(digest);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::testing::TestNetwork;
+    use crate::{AccountId, Certificate, CertificateError, Cut, Digest, Membership};
+
+    #[test]
+    fn valid_certificate_does_not_validate_another_with_its_root_or_its_aggregate() {
+        let network = TestNetwork::new(4, 0);
+        let membership = Membership::clone(&network.membership).with_shared_certificates();
+        let mut cut = Cut::new(&membership);
+        let [first, second] = [0, 1].map(AccountId).map(|payer| {
+            network.pay(&mut cut, payer, &[]);
+            Certificate::clone(&cut.get_head(payer).unwrap().certified.certificate)
+        });
+        let forgeries = [
+            Certificate { aggregate: second.aggregate, ..first.clone() },
+            Certificate { root: Digest([1; 32]), ..first.clone() },
+        ];
+        for forged in [&forgeries, &forgeries].into_iter().flatten() {
+            assert_eq!(first.verify(&membership), Ok(()));
+            assert_eq!(forged.verify(&membership), Err(CertificateError::InvalidAggregate));
+        }
+    }
+}
