@@ -44,6 +44,9 @@ use crate::step::invalid::{InvalidData, check_payees};
 
 /// Late rounds stay open, because late endorsements can still complete them.
 const MAX_LATE_ROUND_COUNT: usize = 8;
+/// The most batches of light accounts in open rounds, of which one bundle has at most half. Their rate thus follows
+/// what the members can do, and a member's bundle waits behind no more than these.
+const MAX_OPEN_LIGHT_COUNT: usize = 4_096;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -408,7 +411,13 @@ impl Aggregator {
             self.suspects.is_excluded(payer, step.now_ms())
                 || chain.has_conflicting_headers(step, payer)
         };
-        let batches = self.queue.take_batches(step, chain, is_excluded);
+        let open_rounds = self.rounds.iter().filter(|round| round.deadline_ms.is_some());
+        let open_batches = open_rounds.map(|round| &round.bundle.batches);
+        let light_count: usize =
+            open_batches.filter(|it| it[0].header().payer.is_light()).map(Vec::len).sum();
+        let max_light_count = MAX_OPEN_LIGHT_COUNT.saturating_sub(light_count);
+        let max_light_count = max_light_count.min(MAX_OPEN_LIGHT_COUNT / 2);
+        let batches = self.queue.take_batches(step, chain, max_light_count, is_excluded);
         let payer_count = iter_chains(&batches).count();
         self.ticker.finish_tick(step, pacemaker, payer_count);
         if payer_count > 0 && ranking.is_likely_primary(step, step.member) {

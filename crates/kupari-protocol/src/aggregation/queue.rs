@@ -164,14 +164,18 @@ impl SubmissionQueue {
 
     /// Takes the endorsable batches of the payers that have waited longest, as far as they fit a bundle
     /// and their payers' allowances. Members go first, and light accounts use that of the member that forwarded them.
+    /// At most `max_light_count` of the batches are theirs.
     pub fn take_batches(
         &mut self,
         step: &Step,
         chain: &Chain,
+        mut max_light_count: usize,
         is_excluded: impl Fn(AccountId) -> bool,
     ) -> Vec<Arc<Batch>> {
         self.is_empty.take();
-        let mut ready = self.list_ready_chains(step, chain, is_excluded);
+        let is_omitted =
+            |payer: AccountId| payer.is_light() && max_light_count == 0 || is_excluded(payer);
+        let mut ready = self.list_ready_chains(step, chain, is_omitted);
         ready.sort_by_key(|ready| (ready.batches[0].header().payer.is_light(), ready.received_ms));
         let (mut taken, mut byte_count) = (Vec::new(), 0);
         for ReadyChain { batches, from, .. } in ready {
@@ -182,12 +186,14 @@ impl SubmissionQueue {
                     false => (&mut self.bundle_bytes, payer),
                 };
                 if taken.len() == MAX_BUNDLE_BATCHES
+                    || payer.is_light() && max_light_count == 0
                     || byte_count + batch_bytes > MAX_BUNDLE_BYTES
                     || !allowances.try_acquire(step.now_ms(), owner, batch_bytes as u64)
                 {
                     break;
                 }
                 byte_count += batch_bytes;
+                max_light_count -= usize::from(payer.is_light());
                 taken.push(batch);
             }
         }

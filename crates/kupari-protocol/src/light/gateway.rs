@@ -37,6 +37,10 @@ const MAX_QUEUED_QUERY_COUNT: usize = 32_768;
 const STEP_QUERY_COUNT: usize = 16;
 /// The microseconds for answers from the history, so that light accounts cannot keep the member from endorsing.
 const ANSWER_LIMIT: RateLimit = RateLimit::new(500_000, 20_000);
+/// The retries that also go to a backup aggregator, unless no subscriber's batch has been certified for
+/// [`SILENCE_MS`]. Under overload every batch is retried, and each further aggregator would add bundles.
+const BACKUP_LIMIT: RateLimit = RateLimit::new(2, 2);
+const SILENCE_MS: u64 = 900;
 const ANSWER_COST_US: u64 = 70;
 const RECEIPT_COST_US: u64 = 30;
 /// The least time between two certificates that the gateway verifies and broadcasts for light nodes.
@@ -49,6 +53,9 @@ pub(crate) struct Gateway {
     queries: BTreeMap<(AccountId, AccountId), u64>,
     answer_limit: RateLimit,
     subscribers: Subscribers,
+    /// When a batch of a subscriber was last certified.
+    certified_ms: Option<u64>,
+    backup_limit: RateLimit,
     /// Fetches the payments of light accounts to this member.
     receiver: Receiver,
     late_details: LateDetails,
@@ -69,6 +76,8 @@ impl Gateway {
             queries: BTreeMap::new(),
             answer_limit: ANSWER_LIMIT,
             subscribers: Subscribers::default(),
+            certified_ms: None,
+            backup_limit: BACKUP_LIMIT,
             receiver: Receiver::new(step),
             late_details: LateDetails::default(),
             archives: ArchiveRouter::default(),
@@ -79,6 +88,9 @@ impl Gateway {
     pub fn handle_cut_change(&mut self, step: &mut Step, change: &CutChange) {
         for AppliedBatch { batch, head } in &change.light_batches {
             let payer = batch.header().payer;
+            if self.subscribers.contains(payer) {
+                self.certified_ms = Some(step.now_ms());
+            }
             if payer.is_light() {
                 send_to_light_node(step, payer, LightMessage::Certified(head.clone()));
             }
@@ -126,7 +138,11 @@ impl Gateway {
                 forward_store_request(step, &request, archives);
                 let batch = request.items.first().map(|item| &item.upload.batch);
                 if let Some(batch) = batch.filter(|batch| batch.header().payer == account) {
-                    forward_batch(step, chain, ranking, batch, is_retry)
+                    let now_ms = step.now_ms();
+                    let is_silent = self.certified_ms.is_none_or(|it| it + SILENCE_MS <= now_ms);
+                    let needs_backup =
+                        is_retry && (is_silent || self.backup_limit.try_acquire(now_ms));
+                    forward_batch(step, chain, ranking, batch, needs_backup)
                 }
             }
             LightMessage::Store { request, archives } if request.payer == account => {
@@ -251,14 +267,14 @@ fn forward_batch(
     chain: &Chain,
     ranking: &Ranking,
     batch: &Arc<Batch>,
-    is_retry: bool,
+    needs_backup: bool,
 ) {
     let payer = batch.header().payer;
     if let Some(head) = step.state().cut().get_head(payer).filter(|_| step.is_applied(batch)) {
         send_to_light_node(step, payer, LightMessage::Certified(head.clone()));
     } else if is_forwardable(step, chain, batch) {
         // A member that pays nothing does not learn that its aggregator is silent.
-        let backup = is_retry.then(|| ranking.get_slot_owner(step, ranking.get_time_ms(step)));
+        let backup = needs_backup.then(|| ranking.get_slot_owner(step, ranking.get_time_ms(step)));
         for aggregator in backup.into_iter().chain([ranking.select_aggregator(step)]) {
             step.send(aggregator, AggregationMessage::Submit(batch.clone()));
         }

@@ -47,6 +47,10 @@ impl Subscribers {
         totals.iter().map(|(&payer, &total)| (payer, total)).collect()
     }
 
+    pub fn contains(&self, account: AccountId) -> bool {
+        self.accounts.contains_key(&account)
+    }
+
     /// Takes the cut's `total` of `payer` for `payee`. Returns whether a subscriber had a lower one.
     pub fn raise_total(&mut self, payer: AccountId, payee: AccountId, total: u64) -> bool {
         let subscriber = self.accounts.get_mut(&payee).filter(|_| total > 0);
