@@ -60,6 +60,7 @@ pub(crate) struct LightRoles {
     importer: ReceiptImporter,
     certificates: CertificateWatcher,
     refiller: Refiller,
+    next_view_request_ms: u64,
 }
 
 impl LightRoles {
@@ -172,7 +173,30 @@ impl LightRoles {
             batch_builder.fail_payments(step);
         }
         let is_certified = self.own_chain.is_pending_batch_certified();
-        self.payer.advance(step, chain, &mut self.uplink, batch_builder, committed, is_certified)
+        self.payer.advance(
+            step,
+            chain,
+            &mut self.uplink,
+            batch_builder,
+            committed,
+            is_certified,
+        )?;
+        self.request_view(step);
+        Ok(())
+    }
+
+    /// With many accounts, a node polls the ledger rarely. It follows each block while one may end a wait, by a
+    /// deposit, the end of a seal or a new payer's key.
+    fn request_view(&mut self, step: &mut Step) {
+        let outbox = step.state().outbox();
+        let is_waiting = outbox.pending().is_empty() && !outbox.queue().is_empty()
+            || self.payer.find_blocker(step).is_some()
+            || self.receiver.has_unknown_payer(step);
+        if is_waiting && step.poll_deadline(self.next_view_request_ms) {
+            let interval_ms = step.membership.config.genesis().parameters.block_interval_ms;
+            self.next_view_request_ms = step.schedule(interval_ms);
+            step.effects.push(crate::Effect::QueryLedgerHeight { nonce: 0 });
+        }
     }
 }
 

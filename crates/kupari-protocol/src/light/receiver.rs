@@ -122,6 +122,11 @@ impl Receiver {
         self.fetches.len()
     }
 
+    /// Returns whether the receipts of an account that was opened after the latest view are outstanding.
+    pub(super) fn has_unknown_payer(&self, step: &Step) -> bool {
+        self.fetches.last_key_value().is_some_and(|(&it, _)| !step.membership.registry.is_payer(it))
+    }
+
     /// Returns whether a payment that was announced a moment ago has no receipt yet.
     pub(super) fn is_receiving(&self, step: &mut Step) -> bool {
         !self.fetches.is_empty()
