@@ -241,6 +241,17 @@ impl LedgerClient {
         Ok(self.fetch_statement(request, |list: &LightList| list.query == query).await?.accounts)
     }
 
+    /// Like [`Self::find_light_accounts`], but keeps the ledger's signature for a third party.
+    pub async fn fetch_signed_light_list(
+        &self,
+        query: LightQuery,
+    ) -> Result<LedgerSigned<LightList>, LedgerError> {
+        let request = self.connection.create_post_request("light-accounts", encode(&query));
+        let (status, body) = self.connection.send_request(request).await?;
+        let list: LightList = self.verify_statement(status, &body)?;
+        decode(&body).ok().filter(|_| list.query == query).ok_or(LedgerError::Malformed(status))
+    }
+
     /// Shows the ledger a `view` that it published earlier. A ledger that no longer has that block
     /// refuses the call and stops.
     pub async fn confirm_view(&self, view: &LedgerSigned<LedgerView>) -> Result<(), LedgerError> {

@@ -63,6 +63,11 @@ pub async fn run_fault_test(
         member_count >= 4,
         "a fault test needs 4 members, but there are {member_count}"
     );
+    anyhow::ensure!(
+        devnet.get_light_indexes().is_empty()
+            || !options.fault_kinds.iter().any(|kind| kind.changes_committee()),
+        "a devnet with light accounts cannot admit a member"
+    );
     let caller = Arc::new(Caller::new(devnet)?);
     let mut random = Random::seed_from_u64(options.seed);
     let mut fork_random = || Random::from_rng(&mut random);
@@ -72,7 +77,7 @@ pub async fn run_fault_test(
     let fault_random = fork_random();
     writers.spawn(payer::make_deposits(caller.clone(), fork_random()));
     readers.spawn(readers::follow_ledger(caller.clone()));
-    for member in 0..member_count {
+    for member in 0..devnet.account_count() as u16 {
         for _ in 0..options.client_count {
             writers.spawn(payer::make_payments(caller.clone(), member, fork_random()));
         }

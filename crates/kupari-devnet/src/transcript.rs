@@ -192,6 +192,8 @@ pub(crate) struct StatementSummary {
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct MemberTranscript {
     pub name: String,
+    /// Whether this is a light account, which has no statements.
+    pub is_light: bool,
     pub rollbacks: Vec<Rollback>,
     /// The sum of the deposits that succeeded.
     pub deposited: u128,

@@ -161,6 +161,14 @@ impl Api {
         }
     }
 
+    /// Fails on a light node, which lacks the feature that `detail` describes.
+    fn require_member_node(&self, detail: &str) -> Result<(), error::ApiError> {
+        match self.node.member().is_light() {
+            true => Err(error::ApiError::not_supported(detail)),
+            false => Ok(()),
+        }
+    }
+
     /// Executes `request`, and fails with a retryable error if the core does not answer in time.
     async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let timeout = match request {

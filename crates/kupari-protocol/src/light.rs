@@ -29,7 +29,7 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_types::ledger::{LedgerView, LightView};
-use kupari_types::{AccountId, SignedHeader};
+use kupari_types::{AccountId, CertifiedHeader, CutEntry, SignedHeader};
 
 use self::certificates::CertificateWatcher;
 use self::imports::ReceiptImporter;
@@ -76,6 +76,10 @@ impl LightRoles {
         if view.height < observed.height || expanded.accounts.len() != observed.accounts.len() {
             return;
         }
+        if expanded.governance.roster != observed.governance.roster {
+            // A head of the new epoch may have been ignored.
+            self.uplink.request_status();
+        }
         if !expanded.has_same_state(observed) {
             step.record(ChainRecord::ObserveView(Arc::new(expanded)));
             follow_roster(step, chain);
@@ -98,6 +102,9 @@ impl LightRoles {
     ) {
         if self.uplink.gateway() != Some(from) {
             return;
+        }
+        if needs_later_view(step, &message) {
+            self.uplink.request_view(step);
         }
         let is_valid = match message {
             LightMessage::Status { head, incoming } => {
@@ -197,6 +204,26 @@ impl LightRoles {
             self.next_view_request_ms = step.schedule(interval_ms);
             step.effects.push(crate::Effect::QueryLedgerHeight { nonce: 0 });
         }
+    }
+}
+
+/// Returns whether `message` names an epoch or a payer that the observed view lacks.
+fn needs_later_view(step: &Step, message: &LightMessage) -> bool {
+    let is_unknown = |certified: &CertifiedHeader| {
+        certified.certificate.epoch > step.membership.epoch()
+            || !step.membership.registry.is_payer(certified.header.payer)
+    };
+    match message {
+        LightMessage::Certified(head)
+        | LightMessage::Status { head: Some(CutEntry { head, .. }), .. } => {
+            is_unknown(&head.certified)
+        }
+        LightMessage::Notice { payer, .. } => !step.membership.registry.is_payer(*payer),
+        LightMessage::Reply(reply) => match &reply.body {
+            ReplyBody::Receipts(page) => page.receipts.iter().any(|it| is_unknown(&it.0.certified)),
+            _ => false,
+        },
+        _ => false,
     }
 }
 

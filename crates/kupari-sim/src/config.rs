@@ -38,6 +38,8 @@ pub struct Config {
     pub(crate) has_controls: bool,
     /// The light accounts that the issuer opens.
     pub(crate) light_count: usize,
+    /// Whether those that do not cheat run real light nodes, instead of a script.
+    pub(crate) has_light_nodes: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -124,6 +126,7 @@ impl Config {
             mean_client_interval_ms: 300,
             has_controls: false,
             light_count: 0,
+            has_light_nodes: false,
         }
     }
 
@@ -175,6 +178,13 @@ impl Config {
         self.parameters.closing_window_blocks =
             self.parameters.closing_window_blocks.max(window_blocks);
         Self { light_count, ..self }
+    }
+
+    /// Like [`Config::with_light_accounts`], but the accounts that do not cheat run light nodes, whose disks are
+    /// lost, restored and copied.
+    pub fn with_light_nodes(mut self, light_count: usize) -> Self {
+        self.tuning.is_gateway = true;
+        Self { has_light_nodes: true, ..self.with_light_accounts(light_count) }
     }
 
     fn choose_members(&mut self, rng: &mut SimulationRng) {

@@ -268,6 +268,16 @@ impl Simulation {
         let (member, replica) = (host.member, host.replica);
         let process = host.process.as_mut().expect("found above");
         let has_input = !process.inbox.is_empty();
+        // The acknowledgement of an archive needs no write to the log.
+        let find_ack_message = |input: &Input| match input {
+            Input::ArchiveReply { reply, .. }
+            | Input::SiblingMessage {
+                message: kupari_protocol::SiblingMessage::ArchiveReply { reply, .. },
+                ..
+            } => reply.find_signed_message(&self.membership),
+            _ => None,
+        };
+        let ack_messages = Vec::from_iter(process.inbox.iter().filter_map(find_ack_message));
         let effects = (process.run_step(now))
             .map_err(|error| violation!(NodeContract, "node {member}.{replica} failed: {error}"))?;
         let delay_ms = process.node.get_deadline_ms().saturating_sub(now.monotonic_ms);
@@ -289,6 +299,7 @@ impl Simulation {
             self.report.increment("fault: stall between two steps");
         }
         let mut key_uses = process.signer.take_key_uses();
+        key_uses.retain(|it| !matches!(it, crate::crypto::KeyUse::Sign(message) if ack_messages.contains(message)));
         let key_change_count = process.node.membership().roster().key_changes().len();
         if std::mem::replace(&mut process.key_change_count, key_change_count) != key_change_count {
             self.schedule_link_refresh();
@@ -339,6 +350,9 @@ impl Simulation {
         let host = &mut self.hosts[id.host];
         let process = host.process.as_mut().expect("the process has just run");
         match effect {
+            Effect::SendPeer { to, message } if to.is_light() => {
+                self.send_to_light_nodes(id.host, to, message)
+            }
             Effect::SendPeer { to, message } => self.send_to_peers(id.host, [to], message)?,
             Effect::Broadcast(message) => {
                 let sender = host.member;
@@ -379,6 +393,9 @@ impl Simulation {
                 let input = Box::new(Input::TaskCompleted(task.run()));
                 let delay_ms = self.rng.random_range(0..=max_delay_ms);
                 self.queue.schedule(delay_ms, Event::Deliver(id, input));
+            }
+            Effect::Archive(task) if self.config.has_light_nodes => {
+                self.run_archive_task(id, task)?
             }
             Effect::Archive(_) | Effect::ChangeGateway => {}
             Effect::ProbeSibling(replica) => self.probe_sibling(id, replica),

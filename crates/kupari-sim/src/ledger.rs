@@ -111,6 +111,7 @@ impl Simulation {
         let host = self.rng.random_range(0..self.hosts.len());
         self.check_lone_settlement(host)?;
         (0..self.hosts.len()).for_each(|host| self.send_ledger_update(host, None));
+        self.send_light_views();
         Ok(())
     }
 
@@ -145,7 +146,7 @@ impl Simulation {
         }
     }
 
-    fn read_ledger_clock(&self) -> u64 {
+    pub fn read_ledger_clock(&self) -> u64 {
         (START_UNIX_MS + self.queue.now_ms()).saturating_add_signed(self.ledger.clock_offset_ms)
     }
 

@@ -17,6 +17,7 @@ mod faults;
 mod host;
 mod ledger;
 mod light;
+mod light_nodes;
 mod links;
 mod load;
 mod network;

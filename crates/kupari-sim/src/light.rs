@@ -86,6 +86,9 @@ impl Simulation {
         else {
             return;
         };
+        if self.has_light_node(payer) {
+            return;
+        }
         self.light_payers.0.resize(self.ledger.view().light.count(), None);
         let account = self.ledger.view().get_account(payer);
         if account.status != AccountStatus::Active || account.seal.is_some() {
@@ -199,6 +202,6 @@ impl Simulation {
         }
         let sealing = Vec::from_iter(view.light.iter_sealing());
         require!(sealing.is_empty(), Progress, "the seals of {sealing:?} have not ended");
-        Ok(())
+        self.check_light_nodes()
     }
 }

@@ -36,6 +36,9 @@ struct Variant {
     /// Adds this many scripted light accounts, a third of which cheat.
     #[arg(long, global = true, conflicts_with_all = ["congestion", "controls"])]
     light_accounts: Option<usize>,
+    /// The light accounts that do not cheat run light nodes, whose disks are lost, restored and copied.
+    #[arg(long, global = true, requires = "light_accounts")]
+    light_nodes: bool,
 }
 
 #[derive(Subcommand)]
@@ -87,6 +90,9 @@ fn run_seed(seed: u64, member_count: Option<usize>, variant: Variant) -> Result<
             run_simulation(Config::from_seed(seed, member_count).with_controls())
         }
         false => run_simulation(match variant.light_accounts {
+            Some(count) if variant.light_nodes => {
+                Config::from_seed(seed, member_count).with_light_nodes(count)
+            }
             Some(count) => Config::from_seed(seed, member_count).with_light_accounts(count),
             None => Config::from_seed(seed, member_count),
         }),

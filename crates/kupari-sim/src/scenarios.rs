@@ -10,6 +10,7 @@ mod epochs;
 mod failover;
 mod feeds;
 mod ledger_cut;
+mod light_nodes;
 mod pacing;
 mod partial_history;
 mod reductions;

@@ -17,6 +17,7 @@ use crate::faults::Repair;
 use crate::host::{Host, HostId, ProcessId};
 use crate::ledger::Ledger;
 use crate::light::LightPayers;
+use crate::light_nodes::{LightEvent, LightNodes};
 use crate::links::LinkOutput;
 use crate::network::{Envelope, Network};
 use crate::queue::EventQueue;
@@ -44,6 +45,7 @@ pub(crate) enum Event {
     Repair(Repair),
     RunAdversary,
     RunLightPayer,
+    LightNode(LightEvent),
 }
 
 /// An index into [`Simulation::groups`]. Each member's first group has the member's index.
@@ -68,6 +70,7 @@ pub(crate) struct Simulation {
     pub ledger: Ledger,
     pub adversary: Adversary,
     pub light_payers: LightPayers,
+    pub light_nodes: LightNodes,
     pub checker: Checker,
     pub report: Report,
     /// Whether faults and new payments have ended.
@@ -83,6 +86,7 @@ pub(crate) struct Simulation {
 pub fn run_simulation(config: Config) -> Result<Report, Violation> {
     let mut simulation = Simulation::new(config)?;
     simulation.queue.schedule(0, Event::InjectFault);
+    simulation.light_nodes.is_random = true;
     simulation.run_for(simulation.config.fault_phase_ms)?;
     if simulation.rng.random() {
         simulation.check_degraded_progress()?;
@@ -122,6 +126,7 @@ impl Simulation {
             ledger: Ledger::new(&membership, config.seed),
             adversary: Adversary::default(),
             light_payers: LightPayers::default(),
+            light_nodes: LightNodes::default(),
             checker: Checker::new(&config, &membership),
             report: Report::default(),
             is_healed: false,
@@ -141,6 +146,9 @@ impl Simulation {
         simulation.queue.schedule(0, Event::RunAdversary);
         if simulation.config.light_count > 0 {
             simulation.queue.schedule(0, Event::RunLightPayer);
+        }
+        if simulation.config.has_light_nodes {
+            simulation.queue.schedule(0, Event::LightNode(LightEvent::Tick));
         }
         Ok(simulation)
     }
@@ -209,6 +217,7 @@ impl Simulation {
             Event::InjectFault => self.inject_random_fault()?,
             Event::Repair(repair) => self.apply_repair(repair)?,
             Event::RunLightPayer => self.run_light_payer(),
+            Event::LightNode(event) => self.handle_light_event(event)?,
             Event::RunAdversary => self.run_adversary()?,
         }
         Ok(())

@@ -79,3 +79,15 @@ fn promises_hold_with_light_accounts_of_which_a_third_cheat() {
     }
     assert!(total.counts["light account signed a rival header"] > 0);
 }
+
+#[test]
+fn light_nodes_keep_their_promises_with_lost_restored_and_copied_disks() {
+    let mut total = Report::default();
+    for seed in 720..728 {
+        let result = run_simulation(Config::from_seed(seed, None).with_light_nodes(4));
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    for fault in ["lost", "restored", "copied"] {
+        assert!(total.counts[&*format!("fault: light node's disk {fault}")] > 0);
+    }
+}

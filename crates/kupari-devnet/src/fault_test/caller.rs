@@ -63,9 +63,10 @@ impl Caller {
     pub fn new(devnet: &Devnet) -> anyhow::Result<Self> {
         let create_member = |member| MemberTranscript {
             name: devnet.get_name(member).to_owned(),
+            is_light: devnet.get_light_indexes().contains(&member),
             ..MemberTranscript::default()
         };
-        let members = (0..devnet.member_count() as u16).map(create_member).collect();
+        let members = (0..devnet.account_count() as u16).map(create_member).collect();
         Ok(Self {
             devnet: devnet.clone(),
             http: create_http_client(&TrustRoots::None)?,
@@ -103,6 +104,13 @@ impl Caller {
     pub fn format_time(&self, time_ms: u32) -> String {
         humantime::format_rfc3339_millis(self.start_time + Duration::from_millis(time_ms.into()))
             .to_string()
+    }
+
+    /// Returns whether `payer` pays light accounts. A member that does so never loses all of its disks, because it
+    /// would get no ids back from them, and would need an operator.
+    pub fn pays_light_accounts(&self, payer: u16) -> bool {
+        let light_indexes = self.devnet.get_light_indexes();
+        !light_indexes.is_empty() && (payer.is_multiple_of(2) || light_indexes.contains(&payer))
     }
 
     pub fn choose_node(&self, member: u16, random: &mut Random) -> NodeId {

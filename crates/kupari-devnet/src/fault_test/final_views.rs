@@ -22,7 +22,7 @@ const RECEIPT_COUNT_PER_NODE: usize = 3;
 pub(super) async fn settle_payments(caller: &Caller) -> anyhow::Result<()> {
     let start = Instant::now();
     for member in
-        (0..caller.devnet.member_count() as u16).cycle().take(2 * caller.devnet.member_count())
+        (0..caller.devnet.account_count() as u16).cycle().take(2 * caller.devnet.account_count())
     {
         let node = NodeId::new(member, 0);
         loop {
@@ -42,6 +42,7 @@ pub(super) async fn settle_payments(caller: &Caller) -> anyhow::Result<()> {
                 "member {member} does not settle {} payments: {balance:?}",
                 unsettled.len()
             );
+            let node = NodeId::new(member % caller.devnet.member_count() as u16, 0);
             let request = caller.create_request(node, Method::POST, "/v1/settlements");
             caller.send_request::<IgnoredAny>(node, request).await;
             sleep(SETTLEMENT_POLL_INTERVAL).await;
@@ -66,7 +67,7 @@ pub(super) async fn record_final_views(caller: &Caller) -> anyhow::Result<()> {
         });
         anyhow::Ok(())
     };
-    try_join_all((0..caller.devnet.member_count() as u16).map(record_member)).await?;
+    try_join_all((0..caller.devnet.account_count() as u16).map(record_member)).await?;
     read_ledger(caller).await
 }
 
@@ -96,7 +97,10 @@ async fn fetch_final_view(caller: &Caller, node: NodeId) -> anyhow::Result<Final
     view.balance = caller.fetch_body(node, "/v1/balance").await?;
     view.listing = fetch_pages(caller, node, "/v1/payments?limit=1000").await?;
     let summaries: Vec<StatementSummary> =
-        fetch_pages(caller, node, "/v1/statements?limit=100").await?;
+        match caller.devnet.get_light_indexes().contains(&node.member) {
+            true => Vec::new(),
+            false => fetch_pages(caller, node, "/v1/statements?limit=100").await?,
+        };
     for summary in summaries.iter().rev() {
         view.statements
             .push(caller.fetch_body(node, &format!("/v1/statements/{}", summary.number)).await?);

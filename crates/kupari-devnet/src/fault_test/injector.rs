@@ -82,10 +82,21 @@ impl FaultKind {
     }
 
     fn changes_membership(self) -> bool {
-        matches!(
-            self,
-            Self::RotateKeys | Self::ChangeCommittee | Self::ChangeCommitteeWithoutMember
-        )
+        self == Self::RotateKeys || self.changes_committee()
+    }
+
+    pub(super) fn changes_committee(self) -> bool {
+        matches!(self, Self::ChangeCommittee | Self::ChangeCommitteeWithoutMember)
+    }
+
+    fn loses_disk(self) -> bool {
+        matches!(self, Self::WipeNode | Self::RestoreNode | Self::WipeMember | Self::RestoreMember)
+    }
+
+    /// Returns whether the fault may hit a light node instead of a member's.
+    fn applies_to_light_node(self) -> bool {
+        self.loses_disk()
+            || matches!(self, Self::KillNode | Self::KillMember | Self::PauseNode | Self::StallNode)
     }
 }
 
@@ -104,7 +115,6 @@ pub(super) async fn inject_faults(
     options: &FaultTestOptions,
     mut random: Random,
 ) -> anyhow::Result<()> {
-    use FaultKind::{RestoreMember, RestoreNode, WipeMember, WipeNode};
     let (member_count, mut kinds) = (caller.devnet.member_count() as u16, Vec::new());
     for _ in 0..options.fault_count {
         if kinds.is_empty() {
@@ -115,6 +125,15 @@ pub(super) async fn inject_faults(
             kinds.pop().context("there is no kind of fault")?,
             random.random_range(0..member_count),
         );
+        let light_indexes = caller.devnet.get_light_indexes();
+        let member = if !light_indexes.is_empty() && kind.applies_to_light_node() && random.random()
+        {
+            random.random_range(light_indexes)
+        } else if caller.pays_light_accounts(member) && loses_all_disks(caller, kind, member) {
+            member.max(2) - 1
+        } else {
+            member
+        };
         let mut fault = Fault {
             kind,
             node: caller.choose_node(member, &mut random),
@@ -123,7 +142,7 @@ pub(super) async fn inject_faults(
         };
         sleep(Duration::from_millis(random.random_range(100..1_200))).await;
         // A disk may be lost only while its siblings are ready. Other faults may hit a recovery.
-        let loses_disk = [WipeNode, RestoreNode, WipeMember, RestoreMember].contains(&kind);
+        let loses_disk = kind.loses_disk();
         if random.random_bool(0.5) || loses_disk {
             wait_for_recovery(caller).await?;
         }
@@ -144,6 +163,11 @@ pub(super) async fn inject_faults(
         }
     }
     wait_for_recovery(caller).await
+}
+
+fn loses_all_disks(caller: &Caller, kind: FaultKind, member: u16) -> bool {
+    matches!(kind, FaultKind::WipeMember | FaultKind::RestoreMember)
+        || kind.loses_disk() && caller.devnet.list_member_nodes(member).len() == 1
 }
 
 async fn wait_for_recovery(caller: &Caller) -> anyhow::Result<()> {
@@ -336,10 +360,9 @@ async fn replace_disks(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
     }
 
     let siblings = devnet.list_member_nodes(node.member);
-    let is_whole_member =
-        matches!(kind, FaultKind::WipeMember | FaultKind::RestoreMember) || siblings.len() == 1;
+    let is_whole_member = loses_all_disks(caller, kind, node.member);
     let nodes = if is_whole_member { siblings } else { vec![node] };
-    if is_whole_member {
+    if is_whole_member && !devnet.get_light_indexes().contains(&node.member) {
         wait_for_other_members(caller, node.member).await?;
     }
     devnet.kill(&nodes)?;

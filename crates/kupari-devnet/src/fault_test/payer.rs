@@ -79,7 +79,7 @@ pub(super) async fn make_payments(caller: Arc<Caller>, member: u16, random: Rand
 /// Deposits for random members, and repeats each command until it has succeeded twice.
 pub(super) async fn make_deposits(caller: Arc<Caller>, mut random: Random) {
     for index in (0..).take_while(|_| !caller.writers_stop.is_cancelled()) {
-        let member = random.random_range(0..caller.devnet.member_count() as u16);
+        let member = random.random_range(0..caller.devnet.account_count() as u16);
         let config_file = caller.devnet.get_process(NodeId::new(member, 0)).get_config_file();
         let id = format!("deposit-{index}");
         for _ in 0..2 {
@@ -110,10 +110,13 @@ impl Payer {
     }
 
     fn create_terms(&mut self) -> PaymentTerms {
-        let (member_count, now_ms) =
-            (self.caller.devnet.member_count() as u16, self.caller.get_time_ms());
+        let (devnet, now_ms) = (&self.caller.devnet, self.caller.get_time_ms());
+        let payee_count = match self.caller.pays_light_accounts(self.member) {
+            true => devnet.account_count() as u16,
+            false => devnet.member_count() as u16,
+        };
         let payees = [(); 2]
-            .map(|()| (self.member + self.random.random_range(1..member_count)) % member_count);
+            .map(|()| (self.member + self.random.random_range(1..payee_count)) % payee_count);
         let is_funded = self.random.random_bool(0.85);
         let process_after_ms =
             self.random.random_bool(0.05).then(|| now_ms + self.random.random_range(0..1_500));

@@ -83,7 +83,10 @@ pub(super) async fn follow_ledger(caller: Arc<Caller>) {
 
 pub(super) async fn read_ledger(caller: &Caller) -> anyhow::Result<()> {
     let request = caller.http.get(format!("{}/v1/accounts", caller.devnet.ledger_url()));
-    let accounts: AccountList = request.timeout(REQUEST_TIMEOUT).send().await?.json().await?;
+    let accounts: AccountList = match caller.devnet.get_light_indexes().is_empty() {
+        true => request.timeout(REQUEST_TIMEOUT).send().await?.json().await?,
+        false => caller.devnet.get_accounts().await?,
+    };
     caller.lock_transcript().ledger_reads.push(accounts);
     Ok(())
 }

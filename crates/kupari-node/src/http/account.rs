@@ -203,6 +203,9 @@ pub(super) async fn request_settlement(
     _: Query<NoParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_permission(Permission::Admin)?;
+    api.require_member_node(
+        "a light account cannot submit a checkpoint; members settle its payments in every settlement interval",
+    )?;
     call_for_acknowledgement(&api, &caller, Operation::Account(AccountRequest::Settle)).await
 }
 

@@ -6,8 +6,8 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument, ReceiptSettlement};
 use kupari_protocol::api::{FeedRequest, Permission, Request, RequestError, Response};
-use kupari_types::ledger::SettledHeadQuery;
-use kupari_types::{MAX_RECEIPT_BYTES, Receipt};
+use kupari_types::ledger::{LedgerSigned, LightList, LightQuery, SettledHeadQuery};
+use kupari_types::{AccountId, MAX_RECEIPT_BYTES, Receipt};
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -85,10 +85,28 @@ pub(super) async fn get_receipt(
         let detail = format!("this member has no saved payment {sequence} of {payer_name}");
         ApiError::new(ErrorCode::NotFound, "sequence", detail)
     })?;
+    let light_accounts = [receipt.payer(), receipt.payee].into_iter().filter(|it| it.is_light());
+    if let light_accounts = Vec::from_iter(light_accounts)
+        && !light_accounts.is_empty()
+    {
+        let records = fetch_light_records(&api, light_accounts).await?;
+        document.add_light_records(api.node.membership(), &receipt, &records);
+    }
     if query.settled {
         document.settlement = Some(fetch_settlement(&api, &receipt, sequence).await?);
     }
     api.read_budget.create_json_response(&document)
+}
+
+/// Returns the ledger's signed names and keys of `accounts`, which the genesis file lacks.
+async fn fetch_light_records(
+    api: &Api,
+    accounts: Vec<AccountId>,
+) -> Result<LedgerSigned<LightList>, ApiError> {
+    let (reports, query) = (get_reports(api)?, LightQuery::Ids(accounts));
+    let result = timeout(LEDGER_TIMEOUT, reports.ledger.fetch_signed_light_list(query)).await;
+    let reason = "the ledger's record of the light account".to_owned();
+    Ok(result.ok().and_then(Result::ok).ok_or(RequestError::NotReady(reason))?)
 }
 
 async fn fetch_settlement(
@@ -96,6 +114,11 @@ async fn fetch_settlement(
     receipt: &Receipt,
     sequence: u64,
 ) -> Result<ReceiptSettlement, ApiError> {
+    if api.node.member().is_light() || receipt.payer().is_light() {
+        return Err(ApiError::not_supported(
+            "the ledger proves a settlement only to members, and only for a member's payment",
+        ));
+    }
     let (reports, query) =
         (get_reports(api)?, SettledHeadQuery { payer: receipt.payer(), sequence });
     let Ok(Ok(head)) = timeout(LEDGER_TIMEOUT, reports.ledger.find_settled_head(query)).await

@@ -176,6 +176,9 @@ pub(super) async fn read_catalog<T: Send + 'static>(
     last_date: Option<Date>,
     read: impl FnOnce(&mut StatementCatalog, Listing) -> io::Result<T> + Send + 'static,
 ) -> Result<T, ApiError> {
+    api.require_member_node(
+        "the ledger keeps no statements for a light account; /v1/payments lists its payments",
+    )?;
     let (mut reports, mut listing) = fetch_listing(api, ListQuery::default()).await?;
     let mut settlement_count = listing.settlement_count;
     let is_date_copied =

@@ -224,6 +224,8 @@ impl LightPayer {
             if !step.poll_deadline(outstanding.retry_ms) {
                 return;
             } else if outstanding.attempt_count > 1 {
+                // A seal may have started, or the archives' keys may have changed.
+                uplink.request_view(step);
                 uplink.change_gateway(step);
             }
             if !outstanding.is_archived(step) {

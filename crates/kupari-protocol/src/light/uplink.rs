@@ -11,6 +11,8 @@ const STATUS_INTERVAL_MS: u64 = 20_000;
 const STATUS_TIMEOUT_MS: u64 = 5_000;
 /// The node keeps a gateway for at least this long, because a handshake is expensive for both.
 const MIN_LINK_MS: u64 = 2_000;
+/// The least time between two early requests for the ledger's view.
+const VIEW_REQUEST_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -18,6 +20,7 @@ pub(crate) struct Uplink {
     connected_ms: u64,
     next_query_ms: u64,
     answer_deadline_ms: Option<u64>,
+    next_view_request_ms: u64,
 }
 
 impl Uplink {
@@ -44,6 +47,14 @@ impl Uplink {
     /// Asks for the gateway's status in this step, unless a query is outstanding.
     pub(super) fn request_status(&mut self) {
         self.next_query_ms = 0;
+    }
+
+    /// Asks for the ledger's view before the next poll, because the gateway seems to know a later one.
+    pub(super) fn request_view(&mut self, step: &mut Step) {
+        if self.next_view_request_ms <= step.now_ms() {
+            self.next_view_request_ms = step.now_ms() + VIEW_REQUEST_INTERVAL_MS;
+            step.effects.push(Effect::QueryLedgerHeight { nonce: 0 });
+        }
     }
 
     pub(super) fn send_message(&self, step: &mut Step, message: LightMessage) {

@@ -11,7 +11,7 @@ use kupari_types::{
 };
 use rand::RngExt;
 
-use super::message::{ChainItem, StoreAck, StoreRequest, Upload};
+use super::message::{ChainItem, QueryReply, ReplyBody, StoreAck, StoreRequest, Upload};
 use super::state::ListedFailure;
 use crate::step::Step;
 use crate::step::cipher::Cipher;
@@ -142,7 +142,20 @@ impl StoreRequest {
     }
 }
 
+impl QueryReply {
+    /// Returns what the source signs, if this is the acknowledgement of a [`StoreRequest`].
+    pub fn find_signed_message(&self, membership: &Membership) -> Option<Digest> {
+        let ReplyBody::Stored(ack) = &self.body else { return None };
+        Some(ack.compute_message(membership, self.requester))
+    }
+}
+
 impl StoreAck {
+    fn compute_message(&self, membership: &Membership, payer: AccountId) -> Digest {
+        let contents = (payer, self.nonce, &self.ranges);
+        Digest::compute(Domain::ArchiveAck, &(membership.config.network_id(), contents))
+    }
+
     pub(super) fn sign(&mut self, step: &Step, payer: AccountId) {
         let contents = (payer, self.nonce, &self.ranges);
         self.signature = Some(step.gate.sign_store_ack(&step.membership, &contents));
@@ -150,9 +163,8 @@ impl StoreAck {
 
     /// Returns whether the member `source` has signed this for the light node of `step`.
     pub(super) fn verify(&self, step: &Step, source: AccountId) -> bool {
-        let (membership, contents) = (&step.membership, (step.member, self.nonce, &self.ranges));
-        let message =
-            Digest::compute(Domain::ArchiveAck, &(membership.config.network_id(), contents));
+        let membership = &step.membership;
+        let message = self.compute_message(membership, step.member);
         self.signature.is_some_and(|signature| {
             membership.registry.verifier().verify_signatures(&[(source, message, signature)])
         })

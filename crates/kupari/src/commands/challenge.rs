@@ -127,6 +127,10 @@ async fn challenge_from_state(
     setup: &Setup,
     state: &MemberState,
 ) -> Result<Report> {
+    if setup.member.is_light() {
+        let proofs = state.iter_evidence().cloned().collect();
+        return submit_proofs(session, &setup.membership, proofs).await;
+    }
     let (membership, state) = &session.extend_state(setup, state).await?;
     let (_, heads) = session.get_view_and_heads().await?;
     let found_proofs = heads.iter_conflicts(state).map(|(_, proof)| proof);

@@ -24,6 +24,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let setup = args.member.load_setup()?;
     let name = &setup.config.member;
+    ensure!(!setup.member.is_light(), "{name} is a light account; use kupari account close");
     ensure!(args.yes, "closing the account of {name} cannot be undone; pass --yes to confirm");
     let session = LedgerSession::for_member(&args.ledger, &setup)?;
     let state = submit_stored_cut(&session, &setup).await?;

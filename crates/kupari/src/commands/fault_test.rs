@@ -28,6 +28,9 @@ pub struct Args {
     /// The number of members.
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..))]
     members: u16,
+    /// The number of light accounts. They pay and are paid, and their nodes get the faults of one node too.
+    #[arg(long, value_name = "N")]
+    light_accounts: Option<u16>,
     /// Nodes per member [default: 3 for even members, 2 for odd ones].
     #[arg(long, value_name = "K")]
     replicas: Option<u8>,
@@ -70,6 +73,7 @@ fn start_devnet(executable: &Path, args: &Args) -> Result<()> {
         "--directory",
     ]);
     command.arg(&args.directory).arg(format!("--members={}", args.members));
+    command.args(args.light_accounts.map(|count| format!("--light-accounts={count}")));
     command.args(args.replicas.map(|count| format!("--replicas={count}"))).stdout(Stdio::null());
     let status =
         command.status().with_context(|| format!("cannot run {}", executable.display()))?;

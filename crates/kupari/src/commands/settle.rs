@@ -69,6 +69,11 @@ pub async fn run(args: Args) -> Result<()> {
     let settlement = match &args.config {
         Some(path) => {
             let setup = Setup::load(path)?;
+            ensure!(
+                !setup.member.is_light(),
+                "a light account cannot submit a checkpoint; members settle its payments in every \
+                 settlement interval"
+            );
             let session = LedgerSession::for_member(&args.ledger, &setup)?;
             run_on_complete_state(&setup, async |state| settle_state(&session, &setup, state).await)
                 .await?

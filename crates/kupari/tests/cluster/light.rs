@@ -9,7 +9,9 @@ use kupari_devnet::{
     Action, BenchOptions, DevnetOptions, Fault, Load, NodeId, Target, WorkloadKind, WorkloadOptions,
 };
 
-use crate::harness::{Cluster, DEPOSIT, TIMEOUT, expect_success, run_kupari, wait_until};
+use crate::harness::{
+    Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
+};
 use crate::scenario::create_uniform_options;
 
 /// The indexes of `firm-0` and `firm-1`.
@@ -209,4 +211,39 @@ async fn member_reads_archived_texts_after_replacing_its_key() {
     cluster.kill(&FIRM_NODE).unwrap();
     cluster.rotate_keys(1).await.unwrap();
     assert_eq!(cluster.wait_for_received_ids(1, 1).await, ["before"]);
+}
+
+#[tokio::test]
+async fn receipts_of_light_accounts_verify_offline_and_received_payments_settle() {
+    let cluster = Cluster::start_with(&create_options(2)).await;
+    let (genesis_file, receipt_file) =
+        (cluster.genesis_file(), cluster.directory().join("receipt.json"));
+    let [genesis_file, receipt_path] =
+        [genesis_file, &*receipt_file].map(|it| it.to_str().unwrap());
+    for (payer, payee) in [(0, FIRM), (OTHER_FIRM, FIRM), (OTHER_FIRM, 1)] {
+        let sequence = cluster.pay(&format!("to-{payee}"), payer, payee, 5).await.sequence.unwrap();
+        let export =
+            format!("receipt export --payer {} --sequence {sequence}", cluster.get_name(payer));
+        std::fs::write(&receipt_file, expect_success(cluster.run_as_member(payer, &export).await))
+            .unwrap();
+        expect_success(
+            run_kupari(["receipt", "verify", receipt_path, "--genesis", genesis_file]).await,
+        );
+        expect_success(
+            cluster.run_as_member(payee, &format!("receipt import {receipt_path}")).await,
+        );
+    }
+    cluster.wait_for_received_ids(FIRM, 2).await;
+    assert_eq!(cluster.wait_for_received_ids(1, 1).await, ["to-1"]);
+    for command in ["settle", "statement"] {
+        assert!(
+            expect_failure(cluster.run_as_member(FIRM, command).await).contains("light account")
+        );
+    }
+    cluster.settle_balance(0, FIRM, (DEPOSIT + 10).into()).await;
+    wait_until("the received payments are settled", async || {
+        let output = cluster.run_as_member(FIRM, "payments --status settled --json").await;
+        (expect_success(output).matches("to-4").count() == 2).then_some(())
+    })
+    .await;
 }

@@ -44,3 +44,14 @@ async fn promises_hold_while_members_join_leave_and_replace_their_keys() {
     expect_success(run_kupari(arguments.split(' ').chain(directory.path().to_str())).await);
     directory.disable_cleanup(false);
 }
+
+#[tokio::test]
+async fn promises_hold_for_light_accounts() {
+    let _slot = acquire_cluster_slot().await;
+    let mut directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+    directory.disable_cleanup(true);
+    let arguments = "fault-test --seed 1 --clients 2 --light-accounts 2 --fault-count 6 --faults \
+                     kill-member,kill-all,kill-node-of-each-member,wipe-node,wipe-member,restore-member --directory";
+    expect_success(run_kupari(arguments.split(' ').chain(directory.path().to_str())).await);
+    directory.disable_cleanup(false);
+}

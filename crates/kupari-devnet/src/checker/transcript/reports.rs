@@ -37,7 +37,9 @@ impl Checker<'_> {
             for (replica, view) in member.final_views.iter().enumerate() {
                 let node = format!("node {index}.{replica}");
                 self.check_listing(&node, view);
-                self.check_statements(&node, index, view);
+                if !member.is_light {
+                    self.check_statements(&node, index, view);
+                }
                 let mut pairs = view.statements.iter().zip(&last_view.statements);
                 require!(
                     self,
@@ -58,7 +60,10 @@ impl Checker<'_> {
             }
             for Statement { summary, entries } in &last_view.statements {
                 for entry in entries {
-                    let Some(other) = self.transcript.find_member(entry.counterparty.as_ref())
+                    let other = self.transcript.find_member(entry.counterparty.as_ref());
+                    // A light account has no statements.
+                    let Some(other) =
+                        other.filter(|&it| !self.transcript.members[usize::from(it)].is_light)
                     else {
                         continue;
                     };
