@@ -2,6 +2,7 @@
 
 mod driver;
 mod entry_fetcher;
+mod idle_cpu;
 mod light_host;
 mod light_links;
 mod read_queue;

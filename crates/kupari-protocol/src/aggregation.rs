@@ -1,6 +1,7 @@
 //! Turns submitted batches into certified bundles.
 
 pub(crate) mod aggregator;
+mod busy;
 pub(crate) mod collector;
 mod congestion;
 pub(crate) mod endorser;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, Digest, Epoch, Membership};
 
+use self::busy::BusyReporter;
 use self::congestion::Congestion;
 use self::message::AggregationMessage;
 use crate::aggregation::aggregator::Aggregator;
@@ -51,6 +53,7 @@ pub(crate) struct Aggregation {
     pub aggregator: Aggregator,
     pub relay: Relay,
     congestion: Congestion,
+    busy_reporter: BusyReporter,
     pub endorser: Endorser,
     collector: Collector,
     delegated_shares: Vec<DelegatedShares>,
@@ -71,6 +74,7 @@ impl Aggregation {
             aggregator: Aggregator::new(step),
             relay: Relay::default(),
             congestion: Congestion::new(step),
+            busy_reporter: BusyReporter::default(),
             endorser: Endorser::new(member_count),
             collector: Collector::default(),
             delegated_shares: Vec::new(),
@@ -87,6 +91,14 @@ impl Aggregation {
         self.aggregator.add_accounts(account_count);
         self.endorser.add_accounts(account_count);
         self.lock_completer.add_accounts(account_count);
+    }
+
+    /// Takes the percentage of the machine's recent CPU time that was idle.
+    pub fn handle_idle_cpu(&mut self, step: &mut Step, idle_percent: u8) {
+        // Members that share cores are all equally busy.
+        if self.pacemaker.is_pipelining_over_distance(step.now_ms()) {
+            self.busy_reporter.handle_idle_cpu(step, &self.ranking, idle_percent);
+        }
     }
 
     /// Sends the shares that the gate has released.
@@ -163,6 +175,11 @@ impl Aggregation {
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);
         self.own_certificates.extend(collector.advance(step, ranking, relay));
         let bundles = aggregator.advance(step, chain, pacemaker, ranking);
+        if let Some(largest) = bundles.iter().max_by_key(|bundle| bundle.batches.len())
+            && ranking.select_aggregator(step) == step.member
+        {
+            pacemaker.handle_bundle(largest);
+        }
         relay.advance(step, &mut chain.fetch_queue, pacemaker, ranking, bundles);
         endorser.advance(step, chain, pacemaker, ranking);
     }

@@ -317,6 +317,9 @@ impl<H: HistoryStore> Node<H> {
                 }
             }
             Input::WitnessTableStored => self.witness.handle_table_stored(),
+            Input::IdleCpu(percent) => {
+                self.leader.iter_mut().for_each(|it| it.handle_idle_cpu(percent))
+            }
             Input::RoundTrips(mut round_trips_ms) => {
                 if let Some(leader) = &mut self.leader {
                     round_trips_ms.retain(|&(member, _)| {

@@ -421,7 +421,7 @@ impl Aggregator {
         let payer_count = iter_chains(&batches).count();
         self.ticker.finish_tick(step, pacemaker, payer_count);
         if payer_count > 0 && ranking.is_likely_primary(step, step.member) {
-            self.delegation.update_collectors(step, &ranking.topology);
+            self.delegation.prepare_bundle(step, &ranking.topology);
         }
         batches
     }

@@ -147,6 +147,9 @@ impl Aggregation {
                 }
             }
             AggregationMessage::Resign => self.ranking.mark_resigned(step, from),
+            AggregationMessage::Busy { idle_percent } => {
+                self.ranking.topology.busy_reports.handle_report(step.now_ms(), from, idle_percent)
+            }
             AggregationMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
             }
@@ -246,6 +249,9 @@ impl Aggregation {
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
             step.stage_times.add_time("round", round_ms);
+            if aggregator != step.member {
+                self.pacemaker.handle_bundle(&certified.bundle);
+            }
             self.pacemaker.handle_round(aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));

@@ -141,10 +141,15 @@ define_tagged_enum! {
             /// As in `Certificate`.
             time_ms: u64,
         } = 53,
-        /// Gives up the sender's turn, because its rounds are longer than those of the aggregators before it.
+        /// Gives up the sender's turn, because its rounds are slow or its machine has no CPU time to spare.
         Resign = 54,
         /// Passes a collector's shares to the collector of another group.
         PartialSum(Arc<PartialSum>) = 55,
+        /// Asks an aggregator to prefer other relays and collectors.
+        Busy {
+            /// The percentage of the sender's recent CPU time that was idle.
+            idle_percent: u8,
+        } = 56,
     }
 }
 
@@ -165,6 +170,7 @@ impl MessageLimits for AggregationMessage {
             }
             Self::Collectors(_) => ("collectors", Control, ROUND_LIFETIME_MS),
             Self::PartialSum(_) => ("partial_sum", Control, ROUND_LIFETIME_MS),
+            Self::Busy { .. } => ("busy", Control, ROUND_LIFETIME_MS),
             Self::Resign => ("resign", Control, LIFETIME_MS),
             Self::Queued { .. } => ("queued", Control, ROUND_LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
@@ -220,6 +226,8 @@ impl MessageLimits for AggregationMessage {
             // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
             Self::PartialSum(_) => (0, Paced),
             Self::Congested | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
+            // Each replaces the previous one, and relieves only the sender.
+            Self::Busy { .. } => (0, Linear),
             // Affects only what the sender gets.
             Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign => (0, Linear),
         };

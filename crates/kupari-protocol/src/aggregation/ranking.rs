@@ -34,6 +34,8 @@ const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
 /// A member that resigns may be standing in for the few before it.
 const RESIGNED_TURN_COUNT: u64 = 4;
+/// Collectors' clocks differ and certificates overtake each other, by less than this.
+const MAX_TIME_REORDERING_MS: u64 = 300;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
 const EXPECTED_SLOT_COUNTS: [u64; 2] = [6, 2];
 
@@ -123,7 +125,11 @@ impl Ranking {
     /// Adopts an aggregator's time, as far as the ledger's clock allows. A Byzantine member can lengthen its
     /// turn by 1.5 s, or by one block interval at a member that has seen only one block, and by `cycle_ms`.
     pub fn align_turn(&mut self, step: &Step, time_ms: u64, cycle_ms: u64) {
-        (self.aligned_ms, self.cycle_ms) = (time_ms, cycle_ms);
+        self.cycle_ms = cycle_ms;
+        // Otherwise the turn could go back, and two aggregators would both send bundles meanwhile.
+        if !(time_ms..=time_ms.saturating_add(MAX_TIME_REORDERING_MS)).contains(&self.aligned_ms) {
+            self.aligned_ms = time_ms;
+        }
         // A slightly earlier time is the certificate's transit, and adopting it would add up.
         let is_adopted = time_ms > self.get_time_ms(step) || !self.is_aligned(step);
         if is_adopted && self.clock.is_set() {
@@ -218,6 +224,17 @@ impl Ranking {
         penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
     }
 
+    pub fn has_resigned(&self, step: &Step, member: AccountId) -> bool {
+        let penalty = self.get_penalty(step, member);
+        penalty.turn < penalty.resigned_until_turn
+    }
+
+    /// Returns whether this member is the next aggregator, and so early in the ranking that a resignation covers its turn.
+    pub fn may_decline_turn(&self, step: &Step) -> bool {
+        let mut covered = self.iter_reachable(step, 0).take(RESIGNED_TURN_COUNT as usize - 1);
+        self.iter_usable(step).nth(1) == Some(step.member) && covered.any(|it| it == step.member)
+    }
+
     /// Takes a certificate of `aggregator` as evidence that other payers are using it.
     pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
         let penalty = self.update_penalty(step, aggregator);
@@ -233,6 +250,21 @@ mod tests {
     use kupari_types::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn reordered_certificate_does_not_return_the_turn() {
+        let network = TestNetwork::new(7, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let start_ms = 100 * step.tuning.rotation_ms;
+        step.now.unix_ms = start_ms;
+        let times_ms = [start_ms - 90, start_ms + 10, start_ms - 20, start_ms - 500];
+        let turns = times_ms.map(|time_ms| {
+            ranking.align_turn(&step, time_ms, 0);
+            ranking.get_turn(&step)
+        });
+        assert_eq!(turns, [99, 100, 100, 99]);
+    }
 
     #[test]
     fn resignation_survives_a_turn_that_goes_back_by_one() {

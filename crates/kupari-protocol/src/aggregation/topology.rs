@@ -18,6 +18,7 @@ use std::sync::Arc;
 use kupari_types::{AccountId, Committee, MemberSet};
 
 pub(crate) use self::reporter::{LinkReporter, LocalConditions};
+use super::busy::BusyReports;
 use crate::chain::pacemaker::RoundTrips;
 use crate::message::{Distance, LinkQuality, LinkReport};
 use crate::step::invalid::InvalidData;
@@ -41,6 +42,7 @@ pub(crate) struct Topology {
     /// By peer: the minimum measurement of the current period and of the previous one.
     min_distances: Vec<[Option<Distance>; 2]>,
     period_end_ms: u64,
+    pub busy_reports: BusyReports,
     /// By member, this one included.
     reports: Vec<Option<StoredReport>>,
     /// The number of members whose quality is [`LinkQuality::Good`].
@@ -88,6 +90,7 @@ impl Topology {
             distances: vec![Distance::default(); member_count],
             min_distances: vec![[None; 2]; member_count],
             period_end_ms: 0,
+            busy_reports: BusyReports::default(),
             reports: vec![None; member_count],
             good_count: member_count,
             congested: MemberSet::default(),

@@ -11,18 +11,21 @@
 //! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
 //! rounds stop overlapping and it no longer grows.
 //!
+//! Rounds show an overload only after the aggregator's packets have queued. So large bundles lengthen the interval at once.
+//!
 //! If the members are near and a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
 //! its own. The network then runs in [waves](wave).
 
+mod aggregators;
 pub(crate) mod ticks;
 pub(crate) mod wave;
 
-use std::collections::VecDeque;
-
 use kupari_types::AccountId;
 
+use self::aggregators::RecentAggregators;
 use self::wave::Wave;
 use crate::Tuning;
+use crate::message::Bundle;
 
 /// A bundle of this many payers means that another follows at the next tick.
 pub(crate) const TICKING_PAYER_COUNT: usize = 4;
@@ -32,6 +35,12 @@ const BUSY_PAYER_COUNT: usize = 16;
 const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
 const DISTANT_INTERVAL_MS: u64 = 100;
+/// With larger bundles, a two-core aggregator takes most of that interval for their submissions and shards.
+/// The interval is then longer by `HEAVY_INTERVAL_PERCENT`, which saves headers and so packets.
+const HEAVY_PAYLOAD_BYTES: usize = 33_000;
+const HEAVY_INTERVAL_PERCENT: u64 = 160;
+/// A header in a bundle's compact form.
+const COMPACT_HEADER_BYTES: usize = 104;
 /// The least interval and timeout while many members' links are congested. A round then often waits for a
 /// retransmission, and retries would add to the load.
 const CONGESTED_INTERVAL_MS: u64 = 400;
@@ -49,12 +58,8 @@ pub(crate) const MIN_SLOT_MS: u64 = 100;
 pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 /// Short enough for a payer to be back within 5 s of the end of an outage.
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
-/// The aggregators whose rounds bound the round time: the latest, and three before it.
-const ROUND_SOURCE_COUNT: usize = 4;
 /// Further apart, members share no cores. A slow aggregator alone would then wait for a wave, and its payers time out.
 const MAX_WAVE_DISTANCE_MS: u64 = 40;
-/// An aggregator resigns once it has had this many more slow rounds than others.
-const MAX_SLOW_ROUND_COUNT: u32 = 6;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
 const ROUND_SLACK_MS: u64 = 25;
 
@@ -66,6 +71,10 @@ struct Estimate {
 }
 
 impl Estimate {
+    fn from_sample(sample_ms: u64) -> Self {
+        Self { value_us: sample_ms.min(MAX_ROUND_MS) * 1_000 }
+    }
+
     fn add_sample(&mut self, sample_ms: u64) {
         let sample_us = sample_ms.min(MAX_ROUND_MS) * 1_000;
         // Long rounds are few, so each must count for more.
@@ -95,16 +104,17 @@ pub(crate) struct Pacemaker {
     min_interval_ms: u64,
     /// The time from a bundle to its certificate.
     round: Estimate,
-    /// The same for each of the latest aggregators by itself, latest first.
-    rounds_by_aggregator: VecDeque<(AccountId, Estimate)>,
+    aggregators: RecentAggregators,
+    /// The compact sizes of the latest bundles, latest first.
+    payload_bytes: [usize; 3],
+    /// Whether they are large enough for a longer interval.
+    is_heavy: bool,
     /// The time in which this member's nodes commit a record.
     commit: Estimate,
     round_trips: RoundTrips,
     ticking_until_ms: u64,
     /// When the latest certified bundle left its aggregator.
     tick_ms: u64,
-    /// Rises with each slow round of the latest aggregator, and falls with each other one.
-    slow_round_count: u32,
     busy_until_ms: u64,
     /// The number of payers in the latest large bundles. It falls slowly.
     busy_payer_count: usize,
@@ -125,12 +135,13 @@ impl Pacemaker {
             min_timeout_ms: tuning.min_hedge_ms,
             min_interval_ms: min_interval_us.div_ceil(1_000),
             round: Estimate { value_us: 2 * min_interval_us },
-            rounds_by_aggregator: VecDeque::new(),
+            aggregators: RecentAggregators::default(),
+            payload_bytes: [0; 3],
+            is_heavy: false,
             commit: Estimate::default(),
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
             tick_ms: 0,
-            slow_round_count: 0,
             busy_until_ms: 0,
             busy_payer_count: 0,
             serving_until_ms: 0,
@@ -150,9 +161,8 @@ impl Pacemaker {
             + 3 * self.commit.get_ms()
             + ROUND_SLACK_MS
             + self.get_sharing_ms();
-        let previous = self.rounds_by_aggregator.iter().skip(1);
-        let previous_ms = previous.map(|(_, round)| round.get_ms()).min();
-        let confirmed_ms = previous_ms.unwrap_or(2 * self.min_interval_ms);
+        let confirmed_ms =
+            self.aggregators.find_best_previous_ms().unwrap_or(2 * self.min_interval_ms);
         self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
     }
 
@@ -163,26 +173,29 @@ impl Pacemaker {
     }
 
     pub fn handle_round(&mut self, aggregator: AccountId, duration_ms: u64) {
-        let first = Estimate { value_us: duration_ms.min(MAX_ROUND_MS) * 1_000 };
-        if self.rounds_by_aggregator.is_empty() {
-            self.round = first;
+        if self.aggregators.is_empty() {
+            self.round = Estimate::from_sample(duration_ms);
         }
         self.round.add_sample(duration_ms);
-        let rounds = &mut self.rounds_by_aggregator;
-        let position = rounds.iter().position(|&(member, _)| member == aggregator);
-        let mut round = position.and_then(|at| rounds.remove(at)).map_or(first, |(_, round)| round);
-        round.add_sample(duration_ms);
-        rounds.truncate(ROUND_SOURCE_COUNT - 1);
-        rounds.push_front((aggregator, round));
-        // An aggregator's round includes the bundle's way to the others, which theirs do not.
-        let previous_ms = rounds.iter().skip(1).map(|(_, round)| round.get_ms()).min().unwrap_or(0);
-        let distance_ms = self.get_distance_ms();
-        let limit_ms = (distance_ms * 3 / 2).max(previous_ms + distance_ms / 2) + ROUND_SLACK_MS;
-        let count = if position == Some(0) { self.slow_round_count } else { 0 };
-        self.slow_round_count = match duration_ms / limit_ms {
-            0 => count.saturating_sub(1),
-            1 => count + 1,
-            _ => count + 3,
+        self.aggregators.add_round(aggregator, duration_ms, self.get_distance_ms(), self.is_heavy);
+    }
+
+    /// Takes a bundle that this member has just sent as the aggregator, or a certified one of another.
+    pub fn handle_bundle(&mut self, bundle: &Bundle) {
+        let row_bytes = bundle.batches.iter().map(|batch| batch.payments().byte_count());
+        self.add_payload(COMPACT_HEADER_BYTES * bundle.batches.len() + row_bytes.sum::<usize>());
+    }
+
+    fn add_payload(&mut self, byte_count: usize) {
+        self.payload_bytes.rotate_right(1);
+        self.payload_bytes[0] = byte_count;
+        // A stall or a handover makes one bundle small and the next one large.
+        self.is_heavy = match self.is_heavy {
+            true => self.payload_bytes.iter().any(|&bytes| bytes > HEAVY_PAYLOAD_BYTES),
+            false => {
+                self.payload_bytes.iter().sum::<usize>() / self.payload_bytes.len()
+                    > HEAVY_PAYLOAD_BYTES
+            }
         };
     }
 
@@ -213,10 +226,15 @@ impl Pacemaker {
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
-        let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
-        let base_ms = self.min_interval_ms.max(distant_ms);
         let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { 0 };
-        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(base_ms)
+        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(self.get_base_interval_ms())
+    }
+
+    /// Returns the interval without an overload or congestion.
+    pub fn get_base_interval_ms(&self) -> u64 {
+        let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
+        let percent = if self.is_heavy { HEAVY_INTERVAL_PERCENT } else { 100 };
+        self.min_interval_ms.max(distant_ms * percent / 100)
     }
 
     /// Returns the least time between bundles, which applies if the previous one is small and certified.
@@ -344,11 +362,24 @@ impl Pacemaker {
         self.tick_ms + now_ms.saturating_sub(self.tick_ms).next_multiple_of(interval_ms.max(1))
     }
 
-    /// Returns whether the latest aggregator, which serves many distant payers, is much slower than one of those before it.
+    /// Returns whether an aggregator serves many payers at every tick, so that its machine matters.
+    fn is_pipelining(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms && self.get_wave(now_ms).is_none()
+    }
+
+    /// Returns whether that holds among members that are too far apart to share cores.
+    pub fn is_pipelining_over_distance(&self, now_ms: u64) -> bool {
+        self.is_pipelining(now_ms) && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS
+    }
+
+    /// Returns whether the latest aggregator has slow rounds, which its predecessor had not.
+    pub fn is_aggregator_slow(&self, now_ms: u64) -> bool {
+        self.is_pipelining(now_ms) && !self.is_congested && self.aggregators.is_latest_alone_slow()
+    }
+
+    /// Returns whether the latest aggregator has been slower than earlier ones for long enough to resign.
     pub fn is_outpaced(&self, now_ms: u64) -> bool {
-        now_ms < self.busy_until_ms
-            && self.get_wave(now_ms).is_none()
-            && self.slow_round_count >= MAX_SLOW_ROUND_COUNT
+        self.is_pipelining(now_ms) && self.aggregators.is_latest_outpaced()
     }
 
     /// Returns how long after its share an endorser waits for a collector's certificate.
@@ -394,6 +425,18 @@ mod tests {
                 pacemaker.get_interval_ms()
             );
         }
+    }
+
+    #[test]
+    fn interval_grows_with_sustained_large_bundles_but_not_with_a_backlog() {
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
+        pacemaker.set_round_trips(UNIFORM);
+        pacemaker.handle_round(AccountId(1), 110);
+        let intervals_ms = [20, 10, 48, 20, 20, 44, 44, 8, 52, 25, 25, 25].map(|kilobytes| {
+            pacemaker.add_payload(kilobytes * 1_000);
+            pacemaker.get_interval_ms()
+        });
+        assert_eq!(intervals_ms, [100, 100, 100, 100, 100, 100, 160, 160, 160, 160, 160, 100]);
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl Leader {
         if pacemaker.is_ticking(step.now_ms())
             && ranking.iter_usable(step).nth(1) == Some(step.member)
         {
-            aggregator.delegation.update_collectors(step, &ranking.topology);
+            aggregator.delegation.prepare_turn(step, &ranking.topology);
         }
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_count() - 1,
@@ -64,8 +64,15 @@ impl Leader {
         }
     }
 
-    /// Gives a newly connected `peer` the report that it has missed.
+    pub fn handle_idle_cpu(&mut self, idle_percent: u8) {
+        self.aggregation.handle_idle_cpu(&mut self.step, idle_percent);
+    }
+
+    /// Gives a newly connected `peer` the report that it has missed, and any resignation.
     pub(super) fn resend_link_report(&mut self, peer: AccountId) {
+        if self.aggregation.ranking.has_resigned(&self.step, self.step.member) {
+            self.step.send(peer, AggregationMessage::Resign);
+        }
         if let Some(report) =
             self.aggregation.ranking.topology.get_report(self.step.member).cloned()
         {

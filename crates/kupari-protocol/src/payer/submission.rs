@@ -32,7 +32,7 @@ struct Primary {
     since_ms: u64,
     /// The time of its latest message as an aggregator.
     heard_ms: u64,
-    /// The index and the build time of each batch that went to it first, until it has answered.
+    /// The index and the send time of each batch that went to it first, until it has answered.
     unanswered: Vec<(u64, u64)>,
 }
 
@@ -130,8 +130,8 @@ impl Submitter {
             if self.backup.is_some() {
                 return self.built_ms + 2 * interval_ms;
             }
-            let earliest_ms = (now_ms + 1).max(self.built_ms + interval_ms / 3);
-            self.ticks.find_build_time_ms(earliest_ms).unwrap_or(self.built_ms + interval_ms)
+            let timed_ms = self.ticks.find_build_time_ms(now_ms, self.built_ms + interval_ms / 3);
+            timed_ms.unwrap_or(self.built_ms + interval_ms)
         });
         let is_due = is_idle || step.poll_deadline(build_ms);
         if is_due {
@@ -160,12 +160,13 @@ impl Submitter {
         let due_ms = self.due_ms.take();
         if let Some(due_ms) = due_ms {
             step.stage_times.add_time("signing", step.now_ms() - due_ms);
+            self.ticks.handle_signing(step.now_ms() - due_ms);
         }
         self.built_ms = due_ms.unwrap_or(step.now_ms());
         if let Some(primary) = &mut self.primary {
             let first_index = self.batches.first().unwrap_or(&batch).header().index;
             primary.unanswered.retain(|&(index, _)| index >= first_index);
-            primary.unanswered.extend(due_ms.map(|due_ms| (batch.header().index, due_ms)));
+            primary.unanswered.extend(due_ms.map(|_| (batch.header().index, step.now_ms())));
             step.send(primary.aggregator, AggregationMessage::Submit(batch.clone()));
         }
         self.batches.push(batch);
@@ -193,10 +194,10 @@ impl Submitter {
             return;
         };
         primary.heard_ms = now_ms;
-        if let Some((_, built_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next()
+        if let Some((_, sent_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next()
             && self.timed_aggregator == Some(aggregator)
         {
-            self.ticks.handle_report(now_ms, built_ms, report, 2 * pacemaker.get_interval_ms());
+            self.ticks.handle_report(now_ms, sent_ms, report, 2 * pacemaker.get_interval_ms());
             // The new phase applies to the next batch, unless that is about to be built.
             self.build_ms.take_if(|build_ms| *build_ms > now_ms + pacemaker.get_interval_ms() / 4);
         }

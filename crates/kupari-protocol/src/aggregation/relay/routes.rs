@@ -71,6 +71,8 @@ impl Routes {
             self.rotation_per_mille = (self.rotation_per_mille + ROTATION_PER_MILLE) % 1_000;
             let offset = ranked.len() * self.rotation_per_mille / 1_000;
             ranked.rotate_left(offset);
+            let busy = topology.busy_reports.list_busiest(now.monotonic_ms, ranked.len());
+            ranked.sort_by_key(|&member| busy.contains(member));
         }
         ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
         let get_distance_ms = |member: AccountId, relay: AccountId| {
