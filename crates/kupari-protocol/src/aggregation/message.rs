@@ -149,7 +149,7 @@ define_tagged_enum! {
         Busy {
             /// The percentage of the sender's recent CPU time that was idle.
             idle_percent: u8,
-        } = 56,
+        } = 104,
     }
 }
 

@@ -32,6 +32,16 @@ define_tagged_enum! {
             #[borsh(skip)]
             heads: Vec<Arc<Head>>,
         } = 7,
+        /// A `CertifyLocks` of a bundle that also has batches that are applied already.
+        CertifyRemainingLocks {
+            certificate: Arc<Certificate>,
+            payers: Vec<AccountId>,
+            /// The leaf index and the digest of each such batch, in increasing order.
+            repeated: Vec<(u32, Digest)>,
+            /// As in `CertifyLocks`.
+            #[borsh(skip)]
+            heads: Vec<Arc<Head>>,
+        } = 83,
         /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
         Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
         /// An `Advance` of the `batches` of one whole bundle, in a fifth of the bytes.
@@ -115,6 +125,7 @@ impl ChainRecord {
         matches!(
             self,
             Self::CertifyLocks { .. }
+                | Self::CertifyRemainingLocks { .. }
                 | Self::AddAccounts { .. }
                 | Self::Advance { .. }
                 | Self::ApplyBundle { .. }
@@ -154,11 +165,14 @@ impl MemberState {
                 self.chain.ancestor_signatures = signatures.clone()
             }
             ChainRecord::CertifyLocks { certificate, payers, heads } => {
-                self.certify_locks(certificate, payers, heads, observer);
+                self.certify_locks(certificate, payers, &[], heads, observer);
+            }
+            ChainRecord::CertifyRemainingLocks { certificate, payers, repeated, heads } => {
+                self.certify_locks(certificate, payers, repeated, heads, observer);
             }
             ChainRecord::ApplyBundle { certificate, batches, heads } => {
                 let batches = LoggedBatch::expand_bundle(batches, &self.chain.cut);
-                self.apply_bundle_batches(certificate, &batches, heads, observer);
+                self.apply_bundle_batches(certificate, &batches, &[], heads, observer);
             }
             ChainRecord::Advance { entries, batches } => {
                 for entry in entries {
@@ -220,6 +234,41 @@ mod tests {
 
     use super::*;
     use crate::state::{HistorySink, Record};
+
+    #[test]
+    fn decoded_certification_of_remaining_locks_equals_an_advance_of_their_heads() {
+        let network = TestNetwork::new(4, 100);
+        let mut cut = Cut::new(&network.membership);
+        let payments: [(u32, &[_]); 5] =
+            [(1, &[]), (1, &[(AccountId(2), 5)]), (2, &[]), (3, &[]), (3, &[(AccountId(2), 7)])];
+        let batches =
+            payments.map(|(payer, rows)| Arc::new(network.pay(&mut cut, AccountId(payer), rows)));
+        let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
+        let mut certificate = cut.get_head(AccountId(2)).unwrap().certified.certificate.clone();
+        Arc::make_mut(&mut certificate).root = tree.root();
+        let heads = Head::create_all(&batches, &certificate, &tree);
+        let create_advance = |indexes: &[usize]| ChainRecord::Advance {
+            entries: Vec::new(),
+            batches: indexes.iter().map(|&it| (batches[it].clone(), heads[it].clone())).collect(),
+        };
+        let remaining = ChainRecord::CertifyRemainingLocks {
+            certificate,
+            payers: [1, 3].map(AccountId).into(),
+            repeated: [0, 2, 3].map(|index| (index, *batches[index as usize].digest())).into(),
+            heads: Vec::new(),
+        };
+        let [actual, expected] = [remaining, create_advance(&[1, 4])].map(|last| {
+            let mut state = MemberState::new(&network.membership, AccountId(0));
+            for record in
+                [ChainRecord::create_lock(batches.clone()), create_advance(&[0, 2, 3]), last]
+            {
+                let decoded: Record = decode(&encode(&Record::from(record))).unwrap();
+                state.apply(&decoded, &mut HistorySink::Discard);
+            }
+            state.encode_snapshot(Default::default())
+        });
+        assert_eq!(actual, expected);
+    }
 
     #[test]
     fn decoded_advance_of_a_bundle_equals_that_of_its_heads() {
