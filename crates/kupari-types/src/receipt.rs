@@ -88,6 +88,12 @@ impl PaymentProof {
 
     /// Returns the proof for `payee`, if `batch` pays it and has [its totals](Batch::get_totals).
     pub fn from_batch(batch: &Batch, payee: AccountId) -> Option<Self> {
+        if let (HeaderBody::Rows { rows_root, .. }, Some(totals)) =
+            (&batch.header().body, batch.get_totals())
+            && let Some(proof) = batch.payments().find_cached_proof(payee, totals, rows_root)
+        {
+            return Some(Self::Row(proof));
+        }
         let totals = batch.get_totals().map(|totals| batch.payments().select_totals(totals));
         Self::new(batch.payments(), totals.into_iter().flatten(), payee)
     }
