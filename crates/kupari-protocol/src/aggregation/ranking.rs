@@ -107,7 +107,11 @@ impl Ranking {
     /// Returns the time that this member puts in its certificates.
     pub fn get_time_ms(&self, step: &Step) -> u64 {
         let unix_ms = step.now.unix_ms.saturating_add_signed(self.clock_offset_ms);
-        self.clock.clamp_time(step.now_ms(), unix_ms)
+        self.clamp_time(step, unix_ms)
+    }
+
+    fn clamp_time(&self, step: &Step, unix_ms: u64) -> u64 {
+        self.clock.clamp_time(step.now_ms(), unix_ms, step.clock.get_interval(step.now).earliest_ms)
     }
 
     /// While certificates arrive, the turn changes only with one of them. All payers then move on
@@ -133,7 +137,7 @@ impl Ranking {
         // A slightly earlier time is the certificate's transit, and adopting it would add up.
         let is_adopted = time_ms > self.get_time_ms(step) || !self.is_aligned(step);
         if is_adopted && self.clock.is_set() {
-            let time_ms = self.clock.clamp_time(step.now_ms(), time_ms);
+            let time_ms = self.clamp_time(step, time_ms);
             self.clock_offset_ms = time_ms.wrapping_sub(step.now.unix_ms) as i64;
         }
     }

@@ -214,13 +214,24 @@ impl Pacemaker {
         base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms)
     }
 
+    fn is_round_mostly_work(&self) -> bool {
+        let distance_ms = self.get_distance_ms();
+        distance_ms <= MAX_WAVE_DISTANCE_MS && self.get_round_ms() > 3 * distance_ms
+    }
+
+    /// Returns the least time between two batches of a payer, or two bundles, that are in flight together.
+    ///
+    /// Waves begin only with the first large certificate. Until then, near members would sign a batch per tick.
+    pub fn get_overlap_delay_ms(&self) -> u64 {
+        let is_measured = self.round_trips.base_quorum_ms > 0;
+        if is_measured && self.is_round_mostly_work() { 4 * self.get_sharing_ms() } else { 0 }
+    }
+
     /// Returns the latest wave, if many payers are active and pipelining gains little. An overloaded
     /// member sees the certificates too late to follow it.
     pub fn get_wave(&self, now_ms: u64) -> Option<&Wave> {
-        let distance_ms = self.get_distance_ms();
-        let is_mostly_work =
-            distance_ms <= MAX_WAVE_DISTANCE_MS && self.get_round_ms() > 3 * distance_ms;
-        (is_mostly_work && !self.is_overloaded && now_ms < self.busy_until_ms).then_some(&self.wave)
+        (self.is_round_mostly_work() && !self.is_overloaded && now_ms < self.busy_until_ms)
+            .then_some(&self.wave)
     }
 
     /// Returns the time between an aggregator's bundles under load.

@@ -124,6 +124,11 @@ impl Submitter {
             return is_wave_start || is_overdue;
         }
 
+        if !self.batches.is_empty()
+            && !step.poll_deadline(self.built_ms + pacemaker.get_overlap_delay_ms())
+        {
+            return false;
+        }
         let build_ms = *self.build_ms.get_or_insert_with(|| {
             let interval_ms = pacemaker.get_interval_ms();
             // Each slot's bundle repeats all uncertified batches, so fewer are built meanwhile.

@@ -30,6 +30,8 @@ pub(super) struct Ticker {
     /// Nonzero while the waiting batches have been found not ready.
     retry_delay_ms: u64,
     last_arrival_ms: u64,
+    /// No tick precedes this, because a round is in flight.
+    overlap_ms: u64,
     /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
     /// cannot keep postponing the bundle.
     wave_deadline_ms: Option<u64>,
@@ -68,6 +70,7 @@ impl Ticker {
             && ranking.select_aggregator(step) == step.member
         {
             self.update_interval(now_ms, pacemaker);
+            self.overlap_ms = 0;
             let previous_ms = self.previous.map_or(0, |(previous_ms, _)| previous_ms);
             self.tick_ms = Some(if is_idle {
                 let payer_count = count_payers();
@@ -93,6 +96,9 @@ impl Ticker {
             }
             self.tick_ms = Some(self.find_tick_ms(step, pacemaker, ranking));
         }
+        let overlap_delay_ms = if is_idle { 0 } else { pacemaker.get_overlap_delay_ms() };
+        let previous = self.previous.filter(|_| overlap_delay_ms > 0);
+        self.overlap_ms = previous.map_or(0, |(previous_ms, _)| previous_ms + overlap_delay_ms);
         if let Some((previous_ms, payer_count)) = self.previous
             && is_idle
             && payer_count < TICKING_PAYER_COUNT
@@ -173,7 +179,7 @@ impl Ticker {
     }
 
     pub fn poll_tick(&self, step: &mut Step) -> bool {
-        self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms))
+        self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms.max(self.overlap_ms)))
     }
 
     /// Notes that the tick has bundled the batches of `payer_count` payers.
