@@ -1,6 +1,7 @@
 //! Explains every change of the member's balance by an entry in its history.
 
 pub(crate) mod account_changes;
+pub(crate) mod ancestor_paths;
 pub(crate) mod backfill;
 pub(crate) mod checkpoints;
 pub(crate) mod handler;
@@ -17,6 +18,7 @@ pub(crate) mod stalls;
 pub(crate) mod state;
 pub(crate) mod statements;
 
+use crate::feed::ancestor_paths::PathFetcher;
 use crate::feed::backfill::Backfill;
 use crate::feed::checkpoints::FeedCheckpointer;
 use crate::feed::imports::Importer;
@@ -38,6 +40,7 @@ pub(crate) struct Feed {
     pub page_checker: PageChecker,
     pub receipt_backup: ReceiptBackup,
     pub backup_replica: BackupReplica,
+    pub path_fetcher: PathFetcher,
 }
 
 impl Feed {
@@ -52,6 +55,7 @@ impl Feed {
             page_checker: PageChecker::new(step),
             receipt_backup: ReceiptBackup::default(),
             backup_replica: BackupReplica::default(),
+            path_fetcher: PathFetcher::default(),
         }
     }
 }

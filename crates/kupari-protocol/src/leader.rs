@@ -25,7 +25,7 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, SettlementLis
 use kupari_types::{AccountId, CutEntry, Digest, Header, Time};
 
 use crate::aggregation::Aggregation;
-use crate::api::{PaymentRequest, Request};
+use crate::api::{FeedRequest, PaymentRequest, Request};
 use crate::catch_up::CatchUp;
 use crate::catch_up::recovery::report_due_rollback;
 use crate::chain::Chain;
@@ -187,6 +187,7 @@ impl Leader {
     /// Fails the open calls and returns the last effects. Actions at the gate never happen.
     pub fn resign(mut self) -> Vec<Effect> {
         self.clients.abort(&mut self.step);
+        self.feed.path_fetcher.abort(&mut self.step);
         self.step.effects
     }
 
@@ -253,6 +254,10 @@ impl Leader {
         origin: Origin,
         request: Request,
     ) -> io::Result<()> {
+        if let Request::Feed(FeedRequest::GetAncestorProof { payer, query }) = request {
+            self.feed.path_fetcher.start_call(&mut self.step, origin, payer, query);
+            return Ok(());
+        }
         self.clients.handle_request(
             &mut self.step,
             &mut self.chain,
@@ -309,6 +314,7 @@ impl Leader {
         failure_backup::advance(step, &mut self.payments.failure_backup, committed.state);
         self.gateway.advance(step, committed)?;
         self.feed.statements.advance(step);
+        self.feed.path_fetcher.advance(step);
         self.feed.checkpointer.advance(step, committed)?;
         self.feed_corrector.advance(step, committed)?;
         self.failed_id_importer.advance(

@@ -45,7 +45,7 @@ mod totals;
 pub use account_id::{AccountId, MAX_LIGHT_ACCOUNT_COUNT};
 pub use account_map::AccountMap;
 pub use account_set::AccountSet;
-pub use ancestors::{AncestorPeaks, AncestorProof, AncestorTree};
+pub use ancestors::{AncestorPeaks, AncestorProof, AncestorRun, AncestorTree};
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
 pub use certified_rows::CertifiedRows;

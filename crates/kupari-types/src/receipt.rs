@@ -10,7 +10,8 @@ use crate::encoding::decode_bounded_list;
 use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
     AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
-    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, RowLeaf, RowProof,
+    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, Roster, RowLeaf,
+    RowProof,
 };
 
 /// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
@@ -143,6 +144,12 @@ impl Receipt {
     /// Returns the payer.
     pub fn payer(&self) -> AccountId {
         self.certified.header.payer
+    }
+
+    /// Returns whether `roster` lists a signer of the certificate as unbonded. Such a key may complete the
+    /// certificate of a header that was never saved, so only a path to a head of the ledger proves the receipt.
+    pub fn has_unbonded_signer(&self, roster: &Roster) -> bool {
+        self.certified.certificate.signers.iter().any(|signer| roster.is_unbonded(signer))
     }
 
     pub(crate) fn get_row(&self) -> Option<&RowProof> {

@@ -6,8 +6,9 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument, ReceiptSettlement};
 use kupari_protocol::api::{FeedRequest, Permission, Request, RequestError, Response};
-use kupari_types::ledger::{LedgerSigned, LightList, LightQuery, SettledHeadQuery};
-use kupari_types::{AccountId, MAX_RECEIPT_BYTES, Receipt};
+use kupari_protocol::message::AncestorQuery;
+use kupari_types::ledger::{LedgerSigned, LightList, LightQuery, SettledHead, SettledHeadQuery};
+use kupari_types::{AccountId, AncestorProof, MAX_RECEIPT_BYTES, Receipt};
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -94,6 +95,9 @@ pub(super) async fn get_receipt(
     }
     if query.settled {
         document.settlement = Some(fetch_settlement(&api, &receipt, sequence).await?);
+    } else if receipt.has_unbonded_signer(membership.roster()) {
+        // The certificate is still worth exporting while the ledger is down.
+        document.settlement = fetch_settlement(&api, &receipt, sequence).await.ok();
     }
     api.read_budget.create_json_response(&document)
 }
@@ -131,11 +135,30 @@ async fn fetch_settlement(
     let head = head.ok_or_else(|| {
         create_error("the payment has not settled, or an earlier release has settled it")
     })?;
-    ReceiptSettlement::new(api.node.membership(), receipt, head).ok_or_else(|| {
+    let (membership, path) =
+        (api.node.membership(), fetch_ancestor_path(api, receipt, &head).await);
+    let describe_head = |path| ReceiptSettlement::new(membership, receipt, head.clone(), path);
+    // A dishonest payer may send a false path.
+    describe_head(path.as_deref()).or_else(|| describe_head(None)).ok_or_else(|| {
         create_error(
             "the payer's settled head follows a seal, and does not show that it kept this payment",
         )
     })
+}
+
+/// Returns the payer's unverified path from the header of `receipt` to `head`, if it supplies one.
+async fn fetch_ancestor_path(
+    api: &Api,
+    receipt: &Receipt,
+    head: &LedgerSigned<SettledHead>,
+) -> Option<Box<AncestorProof>> {
+    let leaf_index = receipt.certified.header.commitments?.ancestor_count;
+    let leaf_count = head.clone().verify(api.node.membership())?.header.commitments?.ancestor_count;
+    let query = (leaf_index < leaf_count).then_some(AncestorQuery { leaf_index, leaf_count })?;
+    match api.call(FeedRequest::GetAncestorProof { payer: receipt.payer(), query }.into()).await {
+        Ok(Response::AncestorProof(path)) => path,
+        _ => None,
+    }
 }
 
 /// Import a receipt

@@ -7,7 +7,7 @@ use super::message::FeedMessage;
 use crate::chain::pacemaker::Pacemaker;
 use crate::feed::incoming::limit_fetch_delay_ms;
 use crate::feed::page_check::VerifiedPage;
-use crate::message::{ReceiptPage, ReceiptQuery};
+use crate::message::{AncestorQuery, ReceiptPage, ReceiptQuery};
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -17,6 +17,7 @@ pub(crate) enum FeedJob {
     AnswerSealQuery { payer: AccountId, index: u64 },
     AnswerRowQuery { payer: AccountId, indexes: Vec<u64> },
     MatchBareReceipts(Vec<Receipt>),
+    AnswerAncestorQuery(AncestorQuery),
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
 }
@@ -61,6 +62,12 @@ impl Feed {
                 if !step.state().unmatched_remittances().is_empty() =>
             {
                 return Ok(Some(FeedJob::MatchBareReceipts(receipts)));
+            }
+            FeedMessage::AncestorQuery(query) => {
+                return Ok(Some(FeedJob::AnswerAncestorQuery(query)));
+            }
+            FeedMessage::AncestorPath(query, proof) => {
+                self.path_fetcher.handle_answer(step, from, query, proof)
             }
             // An answer that nobody waits for.
             FeedMessage::ReceiptPage(_) | FeedMessage::BareReceipts(_) => {}

@@ -10,14 +10,25 @@ use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
 use crate::message::{MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
 use kupari_types::{
-    AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Receipt, RemittanceProof,
+    AccountId, AncestorProof, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Receipt,
+    RemittanceProof,
 };
 
 /// The texts of one batch, and their lengths and amounts.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 33 * MAX_BATCH_PAYMENTS;
+
+/// Selects the path from one header of a payer to a later one, each by its `ancestor_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AncestorQuery {
+    /// Of the earlier header.
+    pub leaf_index: u64,
+    /// Of the later header.
+    pub leaf_count: u64,
+}
 
 define_tagged_enum! {
     /// A message about the receipts of saved payments.
@@ -57,6 +68,10 @@ define_tagged_enum! {
             /// The index of the batch.
             index: u64,
         } = 143,
+        /// Asks for a path in the receiver's own chain.
+        AncestorQuery(AncestorQuery) = 138,
+        /// Answers an `AncestorQuery`.
+        AncestorPath(AncestorQuery, Option<Box<AncestorProof>>) = 139,
     }
 }
 
@@ -72,6 +87,8 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
             Self::ReceiptBackup(_) => ("receipt_backup", Repair, LIFETIME_MS),
             Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
+            Self::AncestorQuery(_) => ("ancestor_query", Control, LIFETIME_MS),
+            Self::AncestorPath(..) => ("ancestor_path", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -88,7 +105,11 @@ impl MessageLimits for FeedMessage {
             Self::BareReceipts(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Only from eight members, and at a fixed rate.
             Self::StoreReceiptBackup(_) => (MAX_BACKUP_BYTES, Linear),
-            Self::ReceiptBackupQuery | Self::SealQuery { .. } => (0, Paced),
+            Self::ReceiptBackupQuery | Self::SealQuery { .. } | Self::AncestorQuery(_) => {
+                (0, Paced)
+            }
+            // At most 64 siblings and 64 peaks. Dropped unless asked for.
+            Self::AncestorPath(..) => (128 * 32, Linear),
             // Dropped unless asked for.
             Self::ReceiptBackup(_) => (MAX_BACKUP_BYTES + 4 * MAX_BACKUP_ITEM_COUNT, Linear),
         };

@@ -1,5 +1,6 @@
 //! The replicated state of the feed.
 
+mod ancestors;
 pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
@@ -9,7 +10,7 @@ pub(crate) mod unmatched;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, AccountMap, Membership};
+use kupari_types::{AccountId, AccountMap, AncestorRun, Membership};
 
 use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
@@ -41,6 +42,8 @@ pub(crate) struct FeedState {
     pub statement_gaps: Vec<(u64, u64)>,
     pub receipt_backups: ReceiptBackups,
     pub unmatched_remittances: UnmatchedRemittances,
+    /// The member's latest certified headers, which are not in the history yet.
+    pub ancestors: AncestorRun,
 }
 
 impl Section for FeedState {
@@ -63,6 +66,7 @@ impl FeedState {
             statement_gaps: Vec::new(),
             receipt_backups: ReceiptBackups::new(),
             unmatched_remittances: UnmatchedRemittances::new(),
+            ancestors: AncestorRun::default(),
         }
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, CertifiedRows, Head, Header, Receipt, ReceiptGroup, SignedHeader};
+use kupari_types::{
+    AccountId, AncestorRun, CertifiedRows, Head, Header, Receipt, ReceiptGroup, SignedHeader,
+};
 
 use super::SentBatch;
 use super::forgotten::{
@@ -92,6 +94,8 @@ pub enum HistoryBody {
     ArchiveItem(u64, bytes::Bytes),
     /// A batch whose payees may have only its remittances. This entry has no event.
     CertifiedRows(Box<CertifiedRows>),
+    /// The digests of consecutive certified headers of the member. This entry has no event.
+    Ancestors(AncestorRun),
 }
 
 impl HistoryBody {
@@ -279,6 +283,9 @@ impl HistoryEntry {
         }
         if let HistoryBody::CertifiedRows(rows) = &self.body {
             return vec![create_rows_key(rows.head.header().payer, rows.head.header().index)];
+        }
+        if let HistoryBody::Ancestors(run) = &self.body {
+            return vec![super::ancestors::create_run_key(run.start.leaf_count)];
         }
         if let HistoryBody::Seal(head) = &self.body {
             return vec![create_seal_key(head.header().payer, get_certified_index(head))];

@@ -73,6 +73,7 @@ impl Job {
             Self::Feed(FeedJob::MatchBareReceipts(receipts)) => {
                 (peer, 168 + receipts.first().map_or(0, |it| it.payer().0 as u8 % 8), None)
             }
+            Self::Feed(FeedJob::AnswerAncestorQuery(_)) => (peer, 29, None),
         }
     }
 
@@ -100,6 +101,7 @@ impl Job {
             Self::Feed(FeedJob::AnswerReceiptQuery(query)) => get_encoded_size(query),
             Self::Feed(FeedJob::AnswerRowQuery { indexes, .. }) => get_encoded_size(indexes),
             Self::Feed(FeedJob::MatchBareReceipts(receipts)) => get_encoded_size(receipts),
+            Self::Feed(FeedJob::AnswerAncestorQuery(query)) => get_encoded_size(query),
             Self::Feed(FeedJob::CheckReceiptPage(page)) => get_encoded_size(page),
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => get_encoded_size(page.get_page()),
             Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
@@ -115,6 +117,7 @@ impl Job {
             Self::CatchUp(CatchUpJob::AnswerCutRequest(_))
             | Self::Feed(FeedJob::AnswerReceiptQuery(_))
             | Self::Feed(FeedJob::AnswerRowQuery { .. } | FeedJob::MatchBareReceipts(_))
+            | Self::Feed(FeedJob::AnswerAncestorQuery(_))
             | Self::SendBundle(_) => 8,
             Self::Feed(FeedJob::CheckReceiptPage(_))
             | Self::Feed(FeedJob::AnswerSealQuery { .. })

@@ -1,7 +1,9 @@
 //! Handovers between committees.
 
+mod ancestor_paths;
 mod hidden_certificates;
 mod keys;
+mod pairs;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{CatchUpMessage, CutUpdate};

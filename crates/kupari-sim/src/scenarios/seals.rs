@@ -75,7 +75,7 @@ impl Simulation {
     }
 
     /// Has `endorsers` lock a chain of [`BYZANTINE`] with one header per payment.
-    fn lock_window(
+    pub(super) fn lock_window(
         &mut self,
         payments: &[(AccountId, u64)],
         endorsers: &[AccountId],

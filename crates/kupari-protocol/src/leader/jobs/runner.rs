@@ -15,6 +15,7 @@ use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
 use crate::chain::Chain;
+use crate::feed::ancestor_paths::create_ancestor_proof;
 use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
@@ -34,6 +35,8 @@ use crate::step::invalid::InvalidData;
 const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The charge for building the tree of one batch's rows, or for checking one receipt against remittances.
 const ROW_TREE_BYTES: usize = 64 << 10;
+/// Covers the hashes of a path within the latest run, which reads no history.
+const MIN_ANCESTOR_QUERY_BYTES: usize = 32 << 10;
 
 impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
@@ -134,6 +137,15 @@ impl Leader {
                     });
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(work_bytes));
                     catch_damage(result)?.unwrap_or_default();
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerAncestorQuery(query)) => {
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        create_ancestor_proof(committed, query)
+                    });
+                    let proof = catch_damage(result)?.unwrap_or_default().map(Box::new);
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(MIN_ANCESTOR_QUERY_BYTES));
+                    step.send(peer, FeedMessage::AncestorPath(query, proof));
                     Ok(())
                 }
                 Job::Payments(PaymentsJob::StoreFailedIds { suffix, is_urgent }) => {
