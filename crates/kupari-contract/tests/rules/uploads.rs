@@ -73,10 +73,12 @@ fn lone_member_settles_every_lock_while_99_members_upload_spam_and_all_firms_clo
     {
         fixture.network.pay(&mut cut, payer, &Vec::from_iter(firms.iter().map(|&firm| (firm, 1))));
     }
+    let mut opened_cut = cut.clone();
+    firms.chunks(4_096).for_each(|firms| fixture.network.open_chains(&mut opened_cut, firms));
     let create_locks = |&payer: &AccountId| {
         let amount = 1 + u64::from(funded_firms.contains(&payer));
-        let batch = fixture.network.create_batch(&cut, payer, &[(lone_member, amount)]);
-        LightLocks { payer, head: None, batches: vec![batch.into()] }
+        let batch = fixture.network.create_batch(&opened_cut, payer, &[(lone_member, amount)]);
+        LightLocks { payer, head: opened_cut.get_entry(payer), batches: vec![batch.into()] }
     };
     let locks = Vec::from_iter(firms.iter().map(create_locks));
     let mut spam_cut = Cut::new(&fixture.network.membership);

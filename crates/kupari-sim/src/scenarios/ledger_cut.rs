@@ -166,28 +166,6 @@ fn certificate_for_released_funds_does_not_invalidate_a_checkpoint() -> Outcome 
     simulation.check_lone_settlement(simulation.get_hosts(survivor)[0])
 }
 
-/// No honest member reaches the ledger for a whole closing window, which the fault model excludes.
-#[test]
-fn members_follow_the_ledger_after_a_seal_has_omitted_a_payment_that_they_applied() -> Outcome {
-    let mut simulation = start_with_open_chains(7, 1)?;
-    let [payee, payer, other] = [1, 2, 3].map(AccountId);
-    simulation.ledger.disconnected_hosts.extend(0..simulation.hosts.len());
-    simulation.certify_publicly(&[(payee, AMOUNT)])?;
-    close_account(&mut simulation, BYZANTINE)?;
-    assert_eq!(simulation.ledger.view().get_account(BYZANTINE).released, u128::from(DEPOSIT));
-
-    simulation.ledger.disconnected_hosts.clear();
-    let height = simulation.ledger.view().height;
-    simulation.wait_for("every member to see a later block", |simulation| {
-        simulation.iter_honest_members().all(|member| {
-            let process = simulation.hosts[simulation.get_hosts(member)[0]].process.as_ref();
-            process.unwrap().node.get_committed_state().ledger().height > height
-        })
-    })?;
-    let amount = simulation.pay_and_wait(payer, other)?;
-    simulation.wait_for_settled_balance(other, DEPOSIT + amount)
-}
-
 #[test]
 fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
     let (mut simulation, payee) = (start_with_open_chains(4, 0)?, AccountId(1));

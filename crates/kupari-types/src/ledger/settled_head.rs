@@ -86,13 +86,14 @@ mod tests {
             network.pay(cut, PAYER, &[(AccountId(1), amount)]).header().clone()
         };
         let (mut cut, mut tree) = (Cut::new(&network.membership), crate::AncestorTree::default());
+        tree.append_leaf(*network.pay(&mut cut, PAYER, &[]).digest());
         let rival = pay(&mut cut.clone(), 6);
         let [first, second, header] = [5; 3].map(|amount| pay(&mut cut, amount));
         [&first, &second].iter().for_each(|ancestor| tree.append_leaf(ancestor.compute_digest()));
         let (number, height, time_ms, block_digest, checkpoint_height) = Default::default();
         let block = SettlementBlock { number, height, time_ms, block_digest, checkpoint_height };
         let (head, path) =
-            (SettledHead { block, first_sequence: 1, header }, tree.create_proof(0, 2));
+            (SettledHead { block, first_sequence: 1, header }, tree.create_proof(1, 3));
         assert!(
             head.proves_ancestry(&first, path.as_ref()) && head.proves_ancestry(&head.header, None)
         );

@@ -46,12 +46,12 @@ fn hidden_certificate_is_paid_when_its_payer_is_evicted_or_slashed() -> Outcome 
 fn hidden_certificate_of_a_full_window_is_paid_when_its_payer_is_evicted_or_slashed() -> Outcome {
     for is_slashed in [false, true] {
         let mut simulation = start_with_cheater(7)?;
+        let cut = simulation.checker.chains.cut().clone();
         let mut payments = [(PAYEE, 1); MAX_LOCKED_HEADERS];
         payments[0].1 = DEPOSIT + 1 - MAX_LOCKED_HEADERS as u64;
         let bundles = simulation.lock_window(&payments, &ENDORSERS)?;
         assert!(simulation.create_certificate(&bundles[MAX_LOCKED_HEADERS - 1]).is_some());
         if is_slashed {
-            let cut = simulation.checker.chains.cut().clone();
             let rival = simulation.create_batch(&cut, BYZANTINE, &[(PAYER, 1)]);
             let fork = [&rival, &bundles[0].batches[0]].map(|batch| batch.signed().clone());
             let proof = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(fork.into()));
