@@ -140,19 +140,9 @@ async fn members_follow_the_ledger_after_a_seal_has_omitted_a_payment_that_they_
     let cluster = Cluster::start_with(&create_closing_options(4)).await;
     cluster.pay("omitted", BYZANTINE, ENDORSERS[0], EARLIER_AMOUNT).await;
     cluster.kill(&cluster.list_nodes()).unwrap();
-    let (keys, account) = (cluster.read_keys(BYZANTINE).unwrap(), AccountId(BYZANTINE.into()));
-    let sender = kupari_client::Sender::Member(account, &keys);
-    cluster
-        .ledger()
-        .execute_transaction(sender, &Transaction::CloseAccount, TIMEOUT)
-        .await
-        .unwrap();
-    let view = wait_until("the seal has timed out", async || {
-        let view = cluster.ledger().get_view().await.ok()?;
-        (view.get_account(account).released > 0).then_some(view)
-    })
-    .await;
-    assert_eq!(view.get_account(account).released, DEPOSIT.into());
+    execute_transaction(&cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
+    let account = wait_for_account(&cluster, BYZANTINE, "released", |it| it.released > 0).await;
+    assert_eq!(account.released, DEPOSIT.into());
 
     // A member whose view stayed behind would endorse nothing, and three are the quorum.
     cluster
