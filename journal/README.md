@@ -8,6 +8,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Tokens, approvals, holds and atomic requests](decisions/access-control.md)
 - [Account ids and the parts of a membership](decisions/account-ids.md)
 - [Admitting members](decisions/admitting-members.md)
+- [Receipts whose signers have no bond](decisions/ancestor-paths.md)
 - [The node API and payment runs](decisions/api.md)
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
@@ -34,6 +35,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Header format 3](decisions/header-format-3.md)
 - [Incremental backups](decisions/incremental-backups.md)
 - [An interval clock replaces the median of three](decisions/interval-clock.md)
+- [Keeping fec-rs, ring and humantime](decisions/keeping-three-libraries.md)
 - [Large payment files](decisions/large-payment-files.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
