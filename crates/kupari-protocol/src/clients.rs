@@ -122,6 +122,8 @@ pub(crate) struct Clients {
     pub is_settlement_requested: bool,
     /// The cancellations that wait for a light account's chain to make them final.
     uncertified_cancellations: Vec<Call>,
+    /// The revocations that do so.
+    uncertified_revocations: Vec<Call>,
     /// Whether an operator has asked a suspended light node to continue without the ids that it lacks.
     pub is_resume_requested: bool,
     /// Whether a node of the member has yet to return the payments of a discarded log.
@@ -205,6 +207,7 @@ impl Clients {
         let call_count = self.gated.len()
             + self.waiting.len()
             + self.uncertified_cancellations.len()
+            + self.uncertified_revocations.len()
             + self.cancellations.get_answer_count()
             + self.held_answers.get_answer_count();
         let payment_count = self.payment_count + self.cancellations.row_count;
@@ -243,7 +246,7 @@ impl Clients {
         let is_replicated_token = credential.as_ref().is_some_and(|it| !it.is_configured);
         if !stages.into_iter().flatten().all(|stage| {
             (is_allowed_in_recovery(&request, stage) || is_resumption && stage == Recovery::Skip)
-                && (stage == Recovery::Skip || !is_replicated_token)
+                && (stage == Recovery::Skip && !step.member.is_light() || !is_replicated_token)
         }) {
             step.respond(origin, Err(create_recovery_error()));
             return Ok(());
@@ -457,6 +460,14 @@ impl Clients {
                 | Request::Queue(QueueRequest::Cancel { .. })
                 | Request::Queue(QueueRequest::Confirm { .. }),
             ) => return self.answer_payment_call(step, failure_backup, committed, call),
+            Work::Answer { answer: Ok(Response::Done), needs_backup: true }
+                if step.member.is_light() =>
+            {
+                let wait_until_ms = step.schedule(COMMIT_TIMEOUT_MS);
+                self.uncertified_revocations.push(Call { wait_until_ms, ..call });
+                step.wake_at(0);
+                return Ok(());
+            }
             Work::Answer { answer, needs_backup: true } => {
                 self.cancellations.hold_answer(
                     step,
@@ -643,6 +654,17 @@ impl Clients {
                 self.uncertified_cancellations.push(call);
             }
         }
+        for call in std::mem::take(&mut self.uncertified_revocations) {
+            if committed.state.uncertified_revocations().is_empty() {
+                step.respond(call.origin, Ok(Response::Done));
+            } else if step.poll_deadline(call.wait_until_ms) {
+                let reason = "a certificate of the revocation, which has taken effect but would be \
+                              lost with this node's disk";
+                step.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
+            } else {
+                self.uncertified_revocations.push(call);
+            }
+        }
         while let Some(oldest) = self.gated.first_entry()
             && step.poll_deadline(oldest.get().1)
         {
@@ -682,7 +704,8 @@ impl Clients {
             .into_values()
             .map(|(call, _)| call)
             .chain(self.waiting)
-            .chain(self.uncertified_cancellations);
+            .chain(self.uncertified_cancellations)
+            .chain(self.uncertified_revocations);
         let held_origins =
             self.cancellations.into_origins().chain(self.held_answers.into_origins());
         for origin in calls.map(|call| call.origin).chain(held_origins) {

@@ -6,6 +6,8 @@
 //! other members has that entry. A recovery returns the log, and the leader revokes the token again
 //! before it serves a request. If the log has dropped entries that the restored state lacks, any of
 //! them may be a revocation, so every restored token is revoked.
+//!
+//! A light account lists a revocation with a header of its chain instead, and repeats it in a replay.
 
 use super::Actor;
 use super::actions::require_new_approvals;
@@ -14,6 +16,8 @@ use crate::api::{
     AccessError, AuditAction, Credential, Failure, MAX_TOKEN_COUNT, RequestError, Token, TokenHash,
     TokenList, TokenName, TokenPolicy,
 };
+use crate::light::record::LightNodeRecord;
+use crate::light::state::Revocation;
 use crate::message::FailedId;
 use crate::payments::record::PaymentsRecord;
 use crate::step::Step;
@@ -142,8 +146,33 @@ pub(crate) fn revoke_token(
     for (hash, is_configured) in replicated.into_iter().chain(configured.map(|hash| (hash, true))) {
         step.record(PaymentsRecord::LogFailedId(compute_revocation(step, &hash)));
         record_revocation(step, actor, name.clone(), is_configured.then_some(hash));
+        if step.member.is_light() {
+            let revocation = Revocation { name: name.clone(), hash, is_configured };
+            step.record(LightNodeRecord::BeginRevocation(revocation));
+        }
     }
     is_known.then_some(()).ok_or(RequestError::NotFound)
+}
+
+/// Applies a `revocation` that a light account's chain lists, unless this disk has it.
+pub(crate) fn repeat_revocation(step: &mut Step, revocation: &Revocation) {
+    let (access, &Revocation { ref name, hash, is_configured }) =
+        (&step.state().access, revocation);
+    let is_valid = match is_configured {
+        true => !access.revoked_hashes.contains(&hash),
+        false => access.tokens.get(name).is_some_and(|state| state.token.hash == hash),
+    };
+    if is_valid {
+        step.record(PaymentsRecord::LogFailedId(compute_revocation(step, &hash)));
+        record_revocation(step, &Actor::default(), name.clone(), is_configured.then_some(hash));
+    }
+}
+
+/// Revokes every token of a light account, because a batch that no archive has may list its revocation.
+pub(crate) fn revoke_all_tokens(step: &mut Step) {
+    for name in Vec::from_iter(step.state().access.tokens.keys().cloned()) {
+        revoke_token(step, &Actor::default(), name, None).expect("the token exists");
+    }
 }
 
 fn record_revocation(

@@ -10,11 +10,14 @@
 //! The list is not part of the header. One process builds a header, in one log entry with its list, and the list
 //! is archived with the header's digest under the account's own key. So a header has one authentic list.
 //! A skip lists nothing, because a seal may drop it.
+//!
+//! The list also has the revoked tokens, so that no older disk revives one.
 
 use std::io;
 
 use super::record::LightNodeRecord;
 use super::state::ListedFailure;
+use crate::access::tokens::repeat_revocation;
 use crate::api::Failure;
 use crate::history::{HistoryBody, HistoryRecord, HistoryStore, IdState};
 use crate::payments::failures::decide_failure;
@@ -55,20 +58,33 @@ pub(super) fn list_failures(step: &Step) -> Vec<ListedFailure> {
         ListedFailure::Payment(Box::new((*state.outbox().queue()[queue_index]).clone()), failure)
     });
     let ids = state.cancelled_ids().iter().cloned().map(ListedFailure::UnusedId);
-    ids.chain(payments).take(MAX_LIST_LENGTH).collect()
+    let revocations = state.uncertified_revocations().iter().cloned();
+    revocations
+        .map(ListedFailure::Revocation)
+        .chain(ids)
+        .chain(payments)
+        .take(MAX_LIST_LENGTH)
+        .collect()
 }
 
 /// Adds `failures` to the history. Their header is certified, or the account can never pay again.
 pub(super) fn finish_listed_failures(step: &mut Step, failures: Vec<ListedFailure>) {
     for listed in failures {
-        let (id, failure) = match &listed {
-            ListedFailure::Payment(payment, failure) => (payment.id().to_owned(), *failure),
-            ListedFailure::UnusedId(id) => (id.clone(), Failure::Cancelled),
+        let (id, failure, payment) = match listed {
+            ListedFailure::Payment(payment, failure) => {
+                (payment.id().to_owned(), failure, Some(payment))
+            }
+            ListedFailure::UnusedId(id) => (id, Failure::Cancelled, None),
+            ListedFailure::Revocation(revocation) => {
+                repeat_revocation(step, &revocation);
+                step.record(LightNodeRecord::EndRevocation(revocation));
+                continue;
+            }
         };
-        match (find_queue_index(step, &id), listed) {
+        match (find_queue_index(step, &id), payment) {
             (Some(index), _) => step.record(PaymentsRecord::RepeatFailure(index, failure)),
-            (None, ListedFailure::UnusedId(id)) => step.record(PaymentsRecord::CancelId(id)),
-            (None, ListedFailure::Payment(payment, _)) => {
+            (None, None) => step.record(PaymentsRecord::CancelId(id.clone())),
+            (None, Some(payment)) => {
                 step.record(HistoryRecord::AppendHistory(HistoryBody::Failed(*payment, failure)))
             }
         }

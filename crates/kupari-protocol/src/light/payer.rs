@@ -285,5 +285,6 @@ fn has_work(step: &Step) -> bool {
     };
     !state.decided_failures().is_empty()
         || !state.cancelled_ids().is_empty()
+        || !state.uncertified_revocations().is_empty()
         || !state.outbox().queue().is_empty() && has_released_payment()
 }

@@ -2,7 +2,7 @@
 
 use kupari_types::{AccountId, CertifiedHeader, Digest};
 
-use super::state::{Anchor, ListedFailure};
+use super::state::{Anchor, ListedFailure, Revocation};
 use crate::formats::define_tagged_enum;
 use crate::state::MemberState;
 
@@ -31,6 +31,10 @@ define_tagged_enum! {
         SetResumedIndex(Option<u64>) = 207,
         /// Notes that the payments of this payer below this sequence number are settled.
         SetSettledSequence(AccountId, u64) = 208,
+        /// Notes that a header must list this revocation.
+        BeginRevocation(Revocation) = 209,
+        /// Notes that a certified header lists it.
+        EndRevocation(Revocation) = 210,
     }
 }
 
@@ -64,6 +68,12 @@ impl MemberState {
                 self.light.cancelled_ids.insert(id.clone());
             }
             LightNodeRecord::EndCancellation(id) => _ = self.light.cancelled_ids.remove(id),
+            LightNodeRecord::BeginRevocation(revocation) => {
+                self.light.revocations.push(revocation.clone())
+            }
+            LightNodeRecord::EndRevocation(revocation) => {
+                self.light.revocations.retain(|it| it != revocation)
+            }
             LightNodeRecord::Suspend => self.begin_recovery(),
         }
     }

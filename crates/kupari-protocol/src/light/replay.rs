@@ -21,6 +21,7 @@ use super::record::LightNodeRecord;
 use super::state::{Anchor, ListedFailure};
 use super::uplink::Uplink;
 use super::upload::decrypt_receipts;
+use crate::access::tokens::revoke_all_tokens;
 use crate::api::{Failure, MissingRange};
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
@@ -274,5 +275,6 @@ fn retire_missing_ids(step: &mut Step, batch_builder: &mut BatchBuilder) {
         finish_outgoing(step, batch_builder, payee, 0..end_sequence);
         step.record(PaymentsRecord::ReconcilePayee(payee));
     }
+    revoke_all_tokens(step);
     step.record(LightNodeRecord::SetResumedIndex(None));
 }

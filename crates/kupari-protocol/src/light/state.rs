@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{AccountId, CertifiedHeader, Digest, Header, HeaderBody};
 
-use crate::api::Failure;
+use crate::api::{Failure, TokenHash, TokenName};
 use crate::formats::Section;
 use crate::history::AcceptedPayment;
 use crate::state::{MemberState, Stage};
@@ -15,6 +15,16 @@ use crate::state::{MemberState, Stage};
 pub(crate) enum ListedFailure {
     Payment(Box<AcceptedPayment>, Failure),
     UnusedId(String),
+    Revocation(Revocation),
+}
+
+/// The revocation of a token, which has taken effect on the disk that lists it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Revocation {
+    pub name: TokenName,
+    pub hash: TokenHash,
+    /// Whether the token is in a configuration file.
+    pub is_configured: bool,
 }
 
 /// The last header of the account's chain whose payments and failures the history has. Skips and seals have none.
@@ -44,6 +54,8 @@ pub(crate) struct LightState {
     pub listed_failures: Vec<ListedFailure>,
     /// The ids that were unused when a client cancelled them, until that is final.
     pub cancelled_ids: BTreeSet<String>,
+    /// The revocations that no certified header lists yet.
+    pub revocations: Vec<Revocation>,
     pub anchor: Anchor,
     /// The digests of the latest skips that are known to follow `anchor`.
     pub skips: Vec<Digest>,
@@ -67,6 +79,10 @@ impl MemberState {
 
     pub(crate) fn cancelled_ids(&self) -> &BTreeSet<String> {
         &self.light.cancelled_ids
+    }
+
+    pub(crate) fn uncertified_revocations(&self) -> &[Revocation] {
+        &self.light.revocations
     }
 
     pub(crate) fn anchor(&self) -> Anchor {

@@ -52,6 +52,41 @@ async fn restored_or_empty_disk_keeps_paid_and_cancelled_ids() {
 }
 
 #[tokio::test]
+async fn restored_or_empty_disk_revives_no_revoked_token() {
+    let cluster = Cluster::start_with(&create_options(1)).await;
+    let create_token = async |name: &str| {
+        let command = format!("tokens create --name {name} --permissions admin,read");
+        let secret = expect_success(cluster.run_as_member(FIRM, &command).await);
+        let node = NodeClient::new(cluster.get_url(FIRM_NODE[0]), secret.trim()).unwrap();
+        MemberClient::new(vec![node], TIMEOUT)
+    };
+    let (stolen, kept) = (create_token("stolen").await, create_token("kept").await);
+    let configured = cluster.create_client(FIRM);
+    cluster.kill(&FIRM_NODE).unwrap();
+    cluster.copy_disks(&FIRM_NODE);
+    cluster.restart(&FIRM_NODE).await.unwrap();
+    for name in ["stolen", "devnet"] {
+        kept.call(|node| node.revoke_token(name)).await.unwrap();
+    }
+    for is_wiped in [false, true] {
+        cluster.kill(&FIRM_NODE).unwrap();
+        match is_wiped {
+            true => cluster.wipe(&FIRM_NODE).unwrap(),
+            false => cluster.roll_back_disks(&FIRM_NODE),
+        }
+        cluster.restart(&FIRM_NODE).await.unwrap();
+        for client in [&stolen, &configured] {
+            let result = wait_until("the node has recovered", async || {
+                let result = client.nodes()[0].get_balance().await.map_err(|error| error.code());
+                Some(result).filter(|it| !matches!(it, Err(None | Some(ErrorCode::NotReady))))
+            });
+            assert_eq!(result.await.unwrap_err(), Some(ErrorCode::Unauthenticated));
+        }
+        assert_eq!(kept.call(|node| node.get_balance()).await.is_ok(), !is_wiped);
+    }
+}
+
+#[tokio::test]
 async fn empty_disk_stays_suspended_without_archives_until_its_operator_retires_the_ids() {
     let cluster = Cluster::start_with(&create_options(1)).await;
     cluster.pay("lost", FIRM, 1, 5).await;
