@@ -169,7 +169,7 @@ impl LightRoles {
         self.uplink.advance(step);
         self.importer.advance(step, chain, &mut self.receiver, committed)?;
         self.receiver.advance(step, Some(&mut self.uplink));
-        self.late_details.advance(step, committed, Some(&self.uplink))?;
+        self.late_details.advance(step, committed, Some(&mut self.uplink))?;
         self.own_chain.advance(step, &mut self.uplink, &self.payer, batch_builder);
         self.refiller.advance(step, &mut self.uplink, committed)?;
         if step.state().recovery().is_some() {

@@ -25,6 +25,8 @@ const SCAN_INTERVAL_MS: u64 = 1_000;
 /// Doubles after every [`HOME_COUNT`] attempts, up to [`MAX_BACKOFF_EXPONENT`] times.
 const RETRY_DELAY_MS: u64 = 2_000;
 const MAX_BACKOFF_EXPONENT: usize = 8;
+/// A light node tries another gateway after about this many retries, because its gateway may drop them.
+const GATEWAY_ATTEMPT_COUNT: usize = 3;
 const MAX_QUERIES_PER_SCAN: usize = 16;
 
 /// The reading of one payer's hole from one source.
@@ -88,7 +90,7 @@ impl LateDetails {
         &mut self,
         step: &mut Step,
         committed: &mut Committed<'_>,
-        uplink: Option<&Uplink>,
+        uplink: Option<&mut Uplink>,
     ) -> io::Result<()> {
         while let Some(entry) = self.pages.first_entry()
             && step.state().import_count() == committed.state.import_count()
@@ -101,7 +103,9 @@ impl LateDetails {
             _ = catch_damage(record_details(step, committed, payer, receipts))?;
         }
         // Without a hole, nothing wakes the node for a scan.
-        if step.now_ms() >= self.next_scan_ms && uplink.is_none_or(|it| it.gateway().is_some()) {
+        if step.now_ms() >= self.next_scan_ms
+            && uplink.as_ref().is_none_or(|it| it.gateway().is_some())
+        {
             self.next_scan_ms = step.now_ms() + SCAN_INTERVAL_MS;
             self.send_queries(step, uplink);
         }
@@ -111,7 +115,7 @@ impl LateDetails {
         Ok(())
     }
 
-    fn send_queries(&mut self, step: &mut Step, uplink: Option<&Uplink>) {
+    fn send_queries(&mut self, step: &mut Step, uplink: Option<&mut Uplink>) {
         let (state, now_ms) = (step.state(), step.now_ms());
         let payers = state.feed.gaps.keys().filter_map(|&(direction, payer)| {
             (direction == Incoming && (payer.is_light() || step.member.is_light())).then_some(payer)
@@ -123,14 +127,23 @@ impl LateDetails {
         holes.keys().for_each(|&payer| _ = self.passes.entry(payer).or_default());
         let mut due = Vec::from_iter(self.passes.iter_mut().filter(|it| it.1.due_ms <= now_ms));
         due.sort_by_key(|(_, pass)| pass.due_ms);
+        let mut min_link_ms = u64::MAX;
         for (&payer, pass) in due.into_iter().take(MAX_QUERIES_PER_SCAN) {
-            pass.attempt_count += usize::from(pass.next_sequence.is_none());
+            let is_retry = pass.next_sequence.is_none();
+            pass.attempt_count += usize::from(is_retry);
             let from_sequence = pass.next_sequence.take().unwrap_or(0).max(holes[&payer]);
             let query = create_receipt_query(step, payer, pass.attempt_count - 1, from_sequence);
             let exponent = (pass.attempt_count / HOME_COUNT).min(MAX_BACKOFF_EXPONENT);
             pass.due_ms = now_ms + (RETRY_DELAY_MS << exponent);
             pass.query = Some((query.source, from_sequence));
-            send_query(step, uplink, query);
+            send_query(step, uplink.as_deref(), query);
+            if is_retry && pass.attempt_count > GATEWAY_ATTEMPT_COUNT {
+                let retry_ms = GATEWAY_ATTEMPT_COUNT as u64 * (RETRY_DELAY_MS << exponent);
+                min_link_ms = min_link_ms.min(retry_ms);
+            }
+        }
+        if let Some(uplink) = uplink.filter(|it| now_ms - it.connected_ms() >= min_link_ms) {
+            uplink.change_gateway(step);
         }
     }
 }

@@ -101,6 +101,20 @@ fn payment_is_not_saved_while_gateways_drop_its_texts_and_its_details_arrive_lat
 }
 
 #[test]
+fn payee_leaves_a_gateway_that_drops_its_queries_for_late_details() -> Outcome {
+    let mut simulation = start_light_nodes(create_config(4, 0), 1)?;
+    simulation.pay_other_firm()?;
+    simulation.check_light_accounts()?;
+    let mut dishonest = None;
+    simulation.light_nodes.filter = Some(Box::new(move |gateway, message| {
+        !matches!(message, LightMessage::Query(_)) || *dishonest.get_or_insert(gateway) != gateway
+    }));
+    simulation.pay_other_firm()?;
+    simulation.wait_for_reader(PAYEE, |reader| reader.range_count == 1)?;
+    simulation.check_light_accounts()
+}
+
+#[test]
 fn homes_that_a_gateway_has_left_out_are_refilled() -> Outcome {
     let mut simulation = start_light_nodes(create_config(4, 0), 1)?;
     simulation.crash_machine(PAYEE, u64::MAX);
