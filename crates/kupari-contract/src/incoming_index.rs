@@ -57,6 +57,7 @@ impl IncomingIndex {
             settlement_count: view.settlement_count,
             active_version: view.governance.upgrade.active_version,
             closed_members: view.iter_closed_accounts().collect(),
+            closed_light_accounts: view.light.iter_closed().collect(),
             roster: view.governance.roster.clone(),
             first_bonded_epoch: view.governance.first_bonded_epoch,
             addresses: view.governance.addresses.clone(),

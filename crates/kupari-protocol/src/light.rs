@@ -89,6 +89,7 @@ impl LightRoles {
         self.receiver.handle_accepted_totals(step, view);
         self.certificates.handle_view(step, &mut self.uplink, view);
         record_settled_sequences(step, view);
+        record_closed_accounts(step, view);
         self.own_chain.handle_accepted_head(step, view.head.clone());
     }
 
@@ -236,5 +237,14 @@ fn record_settled_sequences(step: &mut Step, view: &LightView) {
         if has_unsettled && known_sequence < sequence {
             step.record_lazily(LightNodeRecord::SetSettledSequence(payer, sequence));
         }
+    }
+}
+
+fn record_closed_accounts(step: &mut Step, view: &LightView) {
+    let known = step.state().closed_light_accounts();
+    if !known.iter().eq(&view.closed_light_accounts) {
+        let closed = view.closed_light_accounts.iter().copied().collect();
+        let changed = known.symmetric_difference(&closed).copied().collect();
+        step.record(LightNodeRecord::ToggleClosedAccounts(changed));
     }
 }

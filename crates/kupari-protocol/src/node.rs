@@ -72,6 +72,8 @@ pub struct NodeStatus {
     pub leader: Option<ReplicaId>,
     /// The latest ledger block that this node knows.
     pub ledger_view: Arc<LedgerView>,
+    /// On a light node, the closed light accounts, which `ledger_view` lacks.
+    pub closed_light_accounts: Arc<std::collections::BTreeSet<AccountId>>,
     /// Whether a process outside the member's log has paid with its current node key.
     pub is_key_used_elsewhere: bool,
     /// The state of replication.
@@ -475,6 +477,7 @@ impl<H: HistoryStore> Node<H> {
             leader: self.replica.get_leader(),
             is_key_used_elsewhere: self.committed.is_key_used_elsewhere(),
             ledger_view: ledger.clone(),
+            closed_light_accounts: self.committed.closed_light_accounts().clone(),
             replication: self.get_replication_status(),
             applied_index: self.applied_index,
             last_index: self.replica.get_last_index(),

@@ -18,7 +18,9 @@ use kupari_protocol::MemberState;
 use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::TransferIdQuery;
-use kupari_types::ledger::{LedgerSigned, LedgerView, LightView, Transaction, TransferKind};
+use kupari_types::ledger::{
+    LedgerSigned, LedgerView, LightList, LightQuery, LightView, Transaction, TransferKind,
+};
 use kupari_types::{AccountId, Digest, Membership};
 use tokio_util::sync::CancellationToken;
 
@@ -120,6 +122,11 @@ impl<'a> LedgerSession<'a> {
 
     pub async fn get_light_view(&self, account: AccountId) -> Result<LightView> {
         self.call_ledger(async || self.client.fetch_light_view(account, rand::random()).await).await
+    }
+
+    pub async fn fetch_light_record(&self, account: AccountId) -> Result<LedgerSigned<LightList>> {
+        let query = LightQuery::Ids(vec![account]);
+        self.call_ledger(async || self.client.fetch_signed_light_list(query.clone()).await).await
     }
 
     /// Returns the membership of the latest view, and `state` with all of its accounts.

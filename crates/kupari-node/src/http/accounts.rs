@@ -38,6 +38,7 @@ pub(super) async fn list_accounts(
         name: registry.get_name(id).to_owned(),
         closed: status.node.as_ref().is_some_and(|node| {
             node.ledger_view.is_member_closed(id)
+                || node.closed_light_accounts.contains(&id)
                 || node
                     .ledger_view
                     .light

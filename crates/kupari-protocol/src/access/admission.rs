@@ -91,7 +91,8 @@ impl<'a> Admission<'a> {
         let (state, payee) = (step.state(), request.payee);
         let account = state.ledger().find_account(payee);
         let is_closed = payee != step.membership.config.ledger_payee()
-            && account.is_some_and(|account| account.status != AccountStatus::Active);
+            && account.is_some_and(|account| account.status != AccountStatus::Active)
+            || state.closed_light_accounts().contains(&payee);
         let is_refused = is_closed
             && !request.options.test_controls(|controls| controls.allows_closed_payee)
             && !self.actor.name.is_empty()

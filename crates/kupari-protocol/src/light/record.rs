@@ -1,5 +1,7 @@
 //! The log records that only a light node writes.
 
+use std::sync::Arc;
+
 use kupari_types::{AccountId, CertifiedHeader, Digest};
 
 use super::state::{Anchor, ListedFailure, Revocation};
@@ -35,6 +37,8 @@ define_tagged_enum! {
         BeginRevocation(Revocation) = 209,
         /// Notes that a certified header lists it.
         EndRevocation(Revocation) = 210,
+        /// Adds each of these light accounts to the closed ones, or removes it after a restore of the ledger.
+        ToggleClosedAccounts(Vec<AccountId>) = 211,
     }
 }
 
@@ -73,6 +77,10 @@ impl MemberState {
             }
             LightNodeRecord::EndRevocation(revocation) => {
                 self.light.revocations.retain(|it| it != revocation)
+            }
+            LightNodeRecord::ToggleClosedAccounts(accounts) => {
+                let closed = Arc::make_mut(&mut self.light.closed_accounts);
+                accounts.iter().for_each(|&it| _ = closed.remove(&it) || closed.insert(it));
             }
             LightNodeRecord::Suspend => self.begin_recovery(),
         }

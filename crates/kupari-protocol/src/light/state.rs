@@ -1,6 +1,7 @@
 //! What a light node stores beyond a member's state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{AccountId, CertifiedHeader, Digest, Header, HeaderBody};
@@ -65,6 +66,8 @@ pub(crate) struct LightState {
     pub unaccepted_certificates: BTreeMap<AccountId, (u64, Box<CertifiedHeader>)>,
     /// By payer, a sequence number below which its payments are settled.
     pub settled_sequences: BTreeMap<AccountId, u64>,
+    /// The light accounts that are closing or closed. The stored ledger view has only the own one.
+    pub closed_accounts: Arc<BTreeSet<AccountId>>,
 }
 
 impl Section for LightState {
@@ -83,6 +86,11 @@ impl MemberState {
 
     pub(crate) fn uncertified_revocations(&self) -> &[Revocation] {
         &self.light.revocations
+    }
+
+    /// Returns the closed light accounts that a light node knows. It is empty on a member.
+    pub(crate) fn closed_light_accounts(&self) -> &Arc<BTreeSet<AccountId>> {
+        &self.light.closed_accounts
     }
 
     pub(crate) fn anchor(&self) -> Anchor {

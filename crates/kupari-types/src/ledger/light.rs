@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::AccountView;
+use super::{AccountStatus, AccountView};
 use crate::crypto::{PublicKey, Signature, Signer};
 use crate::encoding::create_decode_error;
 use crate::genesis::is_valid_name;
@@ -169,8 +169,9 @@ pub type LightChanges = LightMap<Arc<LightAccount>>;
 pub struct LightAccounts {
     accounts: LightChanges,
     count: usize,
-    /// This and the next field follow from `accounts`.
+    /// This and the next fields follow from `accounts`.
     sealing: Arc<BTreeSet<AccountId>>,
+    closed: Arc<BTreeSet<AccountId>>,
     slashed_count: usize,
 }
 
@@ -214,6 +215,11 @@ impl LightAccounts {
         self.sealing.iter().copied()
     }
 
+    /// Iterates over the accounts that are closing or closed, in increasing order.
+    pub fn iter_closed(&self) -> impl Iterator<Item = AccountId> + Clone {
+        self.closed.iter().copied()
+    }
+
     /// Returns whether every light payee of `payments` is one of these accounts.
     pub fn has_payees(&self, payments: &PaymentList) -> bool {
         let last_row = payments.iter().len().checked_sub(1).map(|index| payments.get_row(index));
@@ -236,9 +242,14 @@ impl LightAccounts {
             return false;
         }
         let view = &entry.account;
-        if view.seal.is_some() != self.sealing.contains(&account) {
-            let sealing = Arc::make_mut(&mut self.sealing);
-            _ = sealing.remove(&account) || sealing.insert(account);
+        let is_closed = view.status != AccountStatus::Active;
+        for (set, is_element) in
+            [(&mut self.sealing, view.seal.is_some()), (&mut self.closed, is_closed)]
+        {
+            if is_element != set.contains(&account) {
+                let set = Arc::make_mut(set);
+                _ = set.remove(&account) || set.insert(account);
+            }
         }
         self.slashed_count += usize::from(view.is_slashed);
         match self.accounts.get_slot_mut(account).replace(entry) {

@@ -32,6 +32,8 @@ pub struct LightView {
     pub active_version: FormatVersion,
     /// The members whose accounts are closing or closed.
     pub closed_members: MemberSet,
+    /// The light accounts that are, in increasing order.
+    pub closed_light_accounts: Vec<AccountId>,
     /// The committees.
     pub roster: Arc<Roster>,
     /// See [`Governance::first_bonded_epoch`](super::Governance::first_bonded_epoch).

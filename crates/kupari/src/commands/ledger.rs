@@ -173,7 +173,7 @@ async fn redeem_wallet(args: &RedeemArgs) -> Result<()> {
     let OwnerAction::Redeem { id, amount } = signed.request.action.clone() else {
         bail!("the request is no redemption: {description}");
     };
-    ensure!(membership.registry.contains(account), "{description}");
+    ensure!(membership.registry.is_payer(account), "{description}");
     ensure!(args.yes, "{description}; pass --yes to execute that");
     let session = LedgerSession::for_key_holder(&args.ledger, membership.clone(), &keys)?;
     let result = session.execute_transaction(&Transaction::Redeem(signed)).await;

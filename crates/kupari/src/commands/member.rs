@@ -17,8 +17,8 @@ use kupari_types::MAX_ID_BYTES;
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{
-    Governance, MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest,
-    Transaction,
+    Governance, LedgerView, MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest,
+    SignedOwnerRequest, Transaction,
 };
 
 use self::request_file::{RequestFile, describe_request};
@@ -259,7 +259,14 @@ impl OwnerArgs {
     ) -> Result<()> {
         let setup = self.member.load_setup()?;
         let session = LedgerSession::for_member(&self.ledger, &setup)?;
-        let view = session.get_view().await?;
+        let is_light = setup.member.is_light();
+        let view = match is_light {
+            true => {
+                let light_view = session.get_light_view(setup.member).await?;
+                LedgerView::from_light_view(&setup.membership, &light_view)
+            }
+            false => session.get_view().await?,
+        };
         let membership = setup.membership.with_roster(&view.governance.roster);
         let request = OwnerRequest::new(
             &membership,
@@ -267,8 +274,15 @@ impl OwnerArgs {
             setup.member,
             create_action(&membership, &view.governance)?,
         );
+        if !matches!(request.action, OwnerAction::Leave | OwnerAction::Redeem { .. }) {
+            require_member(&setup)?;
+        }
         if let Some(path) = &self.output {
-            return RequestFile::new(&membership, request).write_new(path);
+            let mut file = RequestFile::new(&membership, request);
+            if is_light {
+                file.set_light_record(&session.fetch_light_record(setup.member).await?);
+            }
+            return file.write_new(path);
         }
         let signed = request.sign(&membership, self.read_owner_keys(&setup)?.as_ref());
         ensure!(
@@ -276,7 +290,7 @@ impl OwnerArgs {
             "this is not the owner key of {}; pass --owner-key FILE, or --output FILE to sign offline",
             setup.config.member
         );
-        if signed.request.action == OwnerAction::Leave {
+        if signed.request.action == OwnerAction::Leave && !is_light {
             super::close::submit_stored_cut(&session, &setup).await?;
         }
         execute_request(&session, &membership, signed, self.ledger.json).await
@@ -287,6 +301,15 @@ impl OwnerArgs {
             .as_ref()
             .map_or(Ok(setup.keys.clone()), |path| Ok(read_key_file(path)?.into()))
     }
+}
+
+fn require_member(setup: &Setup) -> Result<()> {
+    let name = &setup.config.member;
+    ensure!(
+        !setup.member.is_light(),
+        "{name} is a light account, which has only the member commands redeem and leave"
+    );
+    Ok(())
 }
 
 fn create_vote(membership: &Membership, motions: Vec<Motion>) -> OwnerAction {

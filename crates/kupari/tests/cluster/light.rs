@@ -4,7 +4,7 @@ mod disks;
 
 use std::time::Duration;
 
-use kupari_client::api::{NewPayment, PaymentStatus};
+use kupari_client::api::{AccountQuery, ErrorCode, NewPayment, PaymentStatus};
 use kupari_devnet::{
     Action, BenchOptions, DevnetOptions, Fault, Load, NodeId, Target, WorkloadKind, WorkloadOptions,
 };
@@ -122,6 +122,40 @@ async fn firm_spends_what_it_has_just_received_and_withdraws_and_cancels() {
     .await;
     let late = cluster.create_payment("late", 1, 1);
     assert!(cluster.submit_and_wait(FIRM, &late).await.is_failed());
+
+    let other = cluster.create_client(OTHER_FIRM);
+    wait_until("the other light node knows of the closing", async || {
+        let query = AccountQuery { prefix: Some("firm-0".to_owned()), ..AccountQuery::default() };
+        other.call(|node| node.list_accounts(&query)).await.unwrap().data[0].closed.then_some(())
+    })
+    .await;
+    let request = cluster.create_payment("to-closed", FIRM, 1);
+    let error = other.call(|node| node.submit_payment(&request, Duration::ZERO)).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::PayeeClosed));
+}
+
+#[tokio::test]
+async fn firm_redeems_from_its_wallet_with_an_offline_owner_key() {
+    let cluster = Cluster::start_with(&create_options(1)).await;
+    let root = cluster.directory().display();
+    let get_wallet = async || {
+        cluster.ledger().get_view().await.unwrap().get_account(cluster.get_account(FIRM)).wallet
+    };
+    let (first_wallet, file) = (get_wallet().await, format!("{root}/payout.json"));
+    let request = format!("member redeem --amount 3 --id payout --output {file}");
+    expect_success(cluster.run_as_member(FIRM, &request).await);
+    let shared = format!("{file} --genesis {root}/genesis.json --yes");
+    let sign = format!("member sign {shared} --owner-key {root}/firm-0/owner.key");
+    assert!(expect_success(run_kupari(sign.split(' ')).await).starts_with("firm-0 redeems 3.00"));
+    let url = cluster.ledger_url();
+    let redeem =
+        format!("ledger redeem {shared} --key-file {root}/ledger/ledger.key --ledger-url {url}");
+    for _ in 0..2 {
+        expect_success(run_kupari(redeem.split(' ')).await);
+        assert_eq!(get_wallet().await, first_wallet - 300);
+    }
+    let error = expect_failure(cluster.run_as_member(FIRM, "member status").await);
+    assert!(error.contains("light account"), "{error}");
 }
 
 #[tokio::test]

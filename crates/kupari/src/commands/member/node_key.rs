@@ -27,6 +27,7 @@ pub struct FreezeArgs {
 pub(super) async fn change_node_key(args: FreezeArgs, new_key_file: Option<&Path>) -> Result<()> {
     let FreezeArgs { new_owner_key: owner_key, owner } = args;
     let setup = owner.member.load_setup()?;
+    super::require_member(&setup)?;
     let (membership, mut node_keys) = (&setup.membership, None);
     if let Some(path) = new_key_file {
         let keys = read_key_file(path)?;

@@ -7,7 +7,10 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_files::EncodedRoster;
 use kupari_types::crypto::Signature;
-use kupari_types::ledger::{Motion, OwnerAction, OwnerRequest, SignedOwnerRequest};
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{
+    LedgerSigned, LightList, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest,
+};
 use kupari_types::{AccountId, Digest, Membership};
 use serde::{Deserialize, Serialize};
 
@@ -19,19 +22,31 @@ pub(crate) struct RequestFile {
     pub signature: Option<Signature>,
     /// The ledger's signed roster, from which the signer learns the names of the accounts.
     roster: EncodedRoster,
+    /// The ledger's signed record of the account, in hexadecimal digits, if that is a light account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    light_record: Option<String>,
 }
 
 impl RequestFile {
     pub fn new(membership: &Membership, request: OwnerRequest) -> Self {
         let (network_id, roster) =
             (*membership.config.network_id(), EncodedRoster::new(membership));
-        Self { network_id, request, signature: None, roster }
+        Self { network_id, request, signature: None, roster, light_record: None }
     }
 
-    /// Returns the file at `path`, and the `genesis` membership with the file's roster.
+    pub fn set_light_record(&mut self, record: &LedgerSigned<LightList>) {
+        self.light_record = Some(hex::encode(encode(record)));
+    }
+
+    /// Returns the file at `path`, and the `genesis` membership with the file's roster and light account.
     pub fn read(path: &Path, genesis: &Arc<Membership>) -> Result<(Self, Arc<Membership>)> {
         let (file, name) = (kupari_files::read_json::<Self>(path)?, path.display());
         ensure!(file.network_id == *genesis.config.network_id(), "{name} is for another network");
+        if let Some(digits) = &file.light_record {
+            let record = hex::decode(digits).ok().and_then(|bytes| decode(&bytes).ok());
+            (record.and_then(|record: LedgerSigned<LightList>| record.verify(genesis)))
+                .with_context(|| format!("the light_record in {name} is not the ledger's"))?;
+        }
         let membership = file.roster.extend_membership(genesis);
         Ok((file, membership.with_context(|| format!("the roster in {name} is not the ledger's"))?))
     }
@@ -60,6 +75,7 @@ pub(crate) fn describe_request(membership: &Membership, request: &OwnerRequest) 
         OwnerAction::SetOwnerKey(key) => {
             format!("replaces its owner key by {}", hex::encode(key.0))
         }
+        OwnerAction::Leave if request.account.is_light() => "closes its account".to_owned(),
         OwnerAction::Leave => "closes its account and leaves the committee".to_owned(),
         OwnerAction::Vote { motions, .. } => {
             let motions = motions.iter().map(|&motion| describe_motion(membership, motion));
@@ -96,7 +112,7 @@ pub(super) fn describe_motion(membership: &Membership, motion: Motion) -> String
 }
 
 fn format_name(membership: &Membership, account: AccountId) -> String {
-    match membership.registry.contains(account) {
+    match membership.registry.is_payer(account) {
         true => membership.registry.get_name(account).to_owned(),
         false => format!("the unknown account {account}"),
     }

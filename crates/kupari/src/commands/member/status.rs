@@ -44,6 +44,7 @@ struct VoteStatus {
 }
 
 pub(super) async fn print_status(setup: &Setup, ledger: &LedgerArgs) -> Result<()> {
+    super::require_member(setup)?;
     let view = LedgerSession::for_member(ledger, setup)?.get_view().await?;
     let membership = setup.membership.with_roster(&view.governance.roster);
     let status = collect_status(&membership, &view, setup.member);
