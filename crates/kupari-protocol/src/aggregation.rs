@@ -166,10 +166,13 @@ impl Aggregation {
 
     /// Starts and sends the member's own bundles, and examines one of another aggregator.
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
-        let are_shards_late = self.relay.are_shards_late(step.now_ms());
-        let congested = self.congestion.advance(step, are_shards_late);
-        self.pacemaker.set_congested(!congested.is_empty());
-        self.ranking.topology.congested = congested;
+        let is_suspected = self.relay.is_delay_suspected(step.now_ms());
+        self.congestion.advance(
+            step,
+            &mut self.ranking.topology,
+            &mut self.pacemaker,
+            is_suspected,
+        );
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);

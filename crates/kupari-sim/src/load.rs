@@ -1,11 +1,12 @@
 //! Measures finality under a steady load, on [`Links`] with distance, bandwidth and loss.
 //!
-//! Each member is one real [`Node`] with a client. Nodes do not fail and no promise is checked,
+//! Each member is one real [`Node`] with a client. Only selected members have followers, and no promise is checked,
 //! which lets 300 members run at thousands of payments per second. Computation takes the time
 //! that `cpu` models.
 
 mod attacks;
 mod cpu;
+mod followers;
 mod membership;
 mod runs;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
 use self::cpu::{Cores, SYNC_US, compute_step_us};
+use self::followers::Siblings;
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::traffic::TrafficSample;
 use self::workload::{Finality, Payment, Workload};
@@ -54,6 +56,7 @@ type MessageRewriter = Box<dyn FnMut(usize, usize, PeerMessage) -> Option<PeerMe
 
 struct Member {
     node: Node<MemoryHistory>,
+    siblings: Siblings,
     inbox: Vec<Input>,
     deadline_ms: u64,
     write_count: u64,
@@ -86,6 +89,7 @@ impl Member {
             Node::new(options, membership.clone(), signer, log, history, create_time(now_ms));
         Self {
             node: node.expect("an empty disk is valid"),
+            siblings: Siblings::default(),
             inbox: Vec::new(),
             deadline_ms: 0,
             write_count: 0,
@@ -98,6 +102,11 @@ impl Member {
             cursor: Cursor::default(),
             feed_request_id: None,
         }
+    }
+
+    fn push_to_all_nodes(&mut self, input: Input) {
+        self.siblings.copy_input(&input);
+        self.inbox.push(input);
     }
 }
 
@@ -138,7 +147,12 @@ struct LoadSimulation {
 impl LoadSimulation {
     /// Starts the members, and runs without load until they have opened their chains and measured
     /// their links.
-    fn start(mut config: Config, shape: NetworkShape) -> Self {
+    fn start(config: Config, shape: NetworkShape) -> Self {
+        Self::start_with_trios(config, shape, &[])
+    }
+
+    /// Like [`Self::start`], and the members at `trio_indexes` have two followers each.
+    fn start_with_trios(mut config: Config, shape: NetworkShape, trio_indexes: &[usize]) -> Self {
         let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
@@ -171,6 +185,7 @@ impl LoadSimulation {
             now_ms: 0,
             rng,
         };
+        trio_indexes.iter().for_each(|&index| simulation.create_trio(index));
         simulation.run_for(2_000);
         simulation.set_connectivity(|_, _| true);
         simulation.run_for(12_000);
@@ -201,7 +216,7 @@ impl LoadSimulation {
         let is_connected = self.links.is_connected(first, second);
         for (local, remote) in [(first, second), (second, first)] {
             let member = AccountId(remote as u32);
-            self.members[local].inbox.push(Input::PeerLink { member, is_connected });
+            self.members[local].push_to_all_nodes(Input::PeerLink { member, is_connected });
         }
     }
 
@@ -222,10 +237,15 @@ impl LoadSimulation {
 
     fn deliver_inputs(&mut self) {
         while let Some((index, input)) = self.delayed_inputs.pop_until(self.now_ms) {
-            self.members[index].inbox.push(input);
+            match input {
+                Input::LedgerUpdate(_) => self.members[index].push_to_all_nodes(input),
+                _ => self.members[index].inbox.push(input),
+            }
         }
         while let Some(output) = self.links.poll_output(self.now_ms) {
             match output {
+                LinkOutput::Message { from, to, .. } if self.is_sent_to_failed_leader(from, to) => {
+                }
                 LinkOutput::Message { from, to, payload: message } => {
                     let from = AccountId(from as u32);
                     self.members[to].inbox.push(Input::PeerMessage { from, message });
@@ -233,7 +253,7 @@ impl LoadSimulation {
                 LinkOutput::RoundTrips { host, round_trips_ms } => {
                     let by_peer =
                         round_trips_ms.into_iter().map(|(peer, ms)| (AccountId(peer as u32), ms));
-                    self.members[host].inbox.push(Input::RoundTrips(by_peer.collect()));
+                    self.members[host].push_to_all_nodes(Input::RoundTrips(by_peer.collect()));
                 }
                 LinkOutput::Reconnected(hosts) => self.report_link(hosts),
             }
@@ -244,6 +264,7 @@ impl LoadSimulation {
         for (payer, payments) in
             self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
         {
+            self.members[payer].siblings.note_call(self.now_ms, &payments);
             self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
             let request = Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 });
             let id = self.send_request(payer, request.clone());
@@ -268,7 +289,10 @@ impl LoadSimulation {
     /// Runs the jobs that start within this millisecond.
     fn run_members(&mut self) {
         self.finish_steps();
-        (0..self.members.len()).for_each(|index| self.schedule_jobs(index));
+        for index in 0..self.members.len() {
+            self.run_followers(index);
+            self.schedule_jobs(index);
+        }
         while let Some(job) = self.cores.pop_job(self.now_ms) {
             match job {
                 Job::Step(index) => self.start_step(index),
@@ -280,6 +304,9 @@ impl LoadSimulation {
 
     fn schedule_jobs(&mut self, index: usize) {
         let member = &mut self.members[index];
+        if member.siblings.has_leader_failed {
+            return member.inbox.clear();
+        }
         if !member.is_scheduled && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms) {
             member.is_scheduled = true;
             self.cores.run_queue.push_back(Job::Step(index));
@@ -349,6 +376,7 @@ impl LoadSimulation {
                         self.now_ms + self.links.replicate_bytes(index, byte_count);
                 }
             }
+            Effect::SendSibling { to, message } => member.siblings.send_message(to, message),
             Effect::RunTask(task) => {
                 let input = Input::TaskCompleted(task.run());
                 let cost_us = compute_step_us(take_operation_counts(), 1) * member.slowdown_factor;
@@ -377,7 +405,6 @@ impl LoadSimulation {
             Effect::SubmitTransaction(transaction) => self.submit_transaction(index, transaction),
             Effect::FetchLedgerHeads(head_indexes) => self.send_heads(index, &head_indexes),
             Effect::StoreWitnessTable(_) => member.inbox.push(Input::WitnessTableStored),
-            // A member has no sibling.
             _ => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Proofs that a quorum endorsed a header, or that the ledger executed it.
 
 mod ancestry;
+mod packed;
 mod shared;
 
 use std::collections::{BTreeMap, HashSet};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::packed::PackedBatches;
 pub(crate) use self::shared::SharedCertificates;
 use crate::crypto::{Endorsement, Signature, Signer};
 use crate::{Batch, Digest, Domain, Header, MemberSet, Membership, MerkleProof, MerkleTree};

@@ -85,7 +85,7 @@ define_tagged_enum! {
         } = 23,
         /// Answers a `LinkReport`.
         LinkReportAck(u64) = 24,
-        /// Follows a relay's task, and asks for an `EchoReply` with this value.
+        /// Follows a relay's task or probes a link, and asks for an `EchoReply` with this value.
         Echo(u64) = 80,
         /// Answers an `Echo`.
         EchoReply(u64) = 81,
@@ -106,7 +106,7 @@ define_tagged_enum! {
         } = 84,
         /// Asks an aggregator for the `BundleNotice` with this root, and for its next ones.
         FetchNotice(Digest) = 85,
-        /// Says that shards reach the sender late.
+        /// Says that packets queue on the sender's link.
         Congested = 86,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {

@@ -71,6 +71,8 @@ const MIN_AWAITED_COUNT: usize = 3;
 const FETCH_LIMIT: RateLimit = RateLimit::new(3_000, 8_000);
 /// For how long after it has decoded a bundle a member takes the shards of the next ones to be only late.
 const LATE_SHARD_TIMEOUT_MS: u64 = 1_500;
+/// For how long one late bundle suggests congestion.
+const SUSPICION_MS: u64 = 1_000;
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
@@ -121,8 +123,10 @@ impl Relay {
         self.served.find(digest).map(|served| &served.bundle)
     }
 
-    pub fn are_shards_late(&self, now_ms: u64) -> bool {
-        self.loss_meter.are_shards_late(now_ms)
+    /// Returns whether a bundle to or from this member is slower than a clear link explains.
+    pub fn is_delay_suspected(&self, now_ms: u64) -> bool {
+        self.awaited.iter().any(|awaited| awaited.are_shards_late(now_ms))
+            || self.burst_meter.is_burst_late(now_ms)
     }
 
     pub fn note_signers(&mut self, signers: &MemberSet) {
@@ -321,15 +325,8 @@ impl Relay {
                 u64::from(payload_bytes) * u64::from(plan.eager_count) / u64::from(plan.data_count);
             self.shard_rate.add_bytes(now_ms, byte_count);
             self.announced_until_ms = now_ms + LATE_SHARD_TIMEOUT_MS;
-            self.loss_meter.add_bundle(
-                now_ms,
-                &plan,
-                &announced.notice.layout,
-                announced.forwarding_ms,
-            );
-            self.early_shards
-                .iter_current(now_ms)
-                .for_each(|it| self.loss_meter.note_shard(now_ms, it));
+            self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout);
+            self.early_shards.iter_current(now_ms).for_each(|it| self.loss_meter.note_shard(it));
             if is_decoded {
                 self.decoded_ms = now_ms;
             }
@@ -406,7 +403,7 @@ impl Relay {
     }
 
     fn add_shard(&mut self, step: &mut Step, shard: &ReceivedShard) {
-        self.loss_meter.note_shard(step.now_ms(), shard);
+        self.loss_meter.note_shard(shard);
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
             if announced.add_shard(shard) && announced.is_expected {

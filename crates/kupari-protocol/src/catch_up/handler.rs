@@ -37,10 +37,11 @@ impl CatchUp {
                 check_member_list(step, request.indexes.members())?;
                 return Ok(Some(CatchUpJob::AnswerCutRequest(request)));
             }
-            CatchUpMessage::CutReply(update) => {
+            CatchUpMessage::CutReply(mut update) => {
                 let (now_ms, byte_count) = (step.now_ms(), get_encoded_size(&update));
                 let equivalent_ms = relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
                 if self.cut_sync.requests.handle_answer(now_ms, from, equivalent_ms) {
+                    update.unpack_batches().map_err(|_| InvalidData("malformed packed batches"))?;
                     return Ok(Some(CatchUpJob::ApplyUpdate(update)));
                 }
             }

@@ -10,7 +10,8 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{LedgerUpdate, SignedView};
 use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
-use crate::catch_up::cut_sync::{MAX_PAGE_BYTES, MAX_UPDATE_BATCHES};
+use crate::catch_up::cut_sync::MAX_PAGE_BYTES;
+use crate::catch_up::message::cut::MAX_UPDATE_BATCHES;
 use crate::catch_up::recovery::unfunded::note_unfunded_heads;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};

@@ -99,6 +99,17 @@ pub(crate) struct RoundTrips {
     pub base_spare_quorum_ms: u64,
 }
 
+/// What a member knows about congested sites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CongestionLevel {
+    None,
+    /// Only members that may all be Byzantine say so. That lengthens the interval.
+    Reported,
+    /// The member's own site is congested, or more than f members are. That also lengthens its timeouts, and closes
+    /// its window.
+    Confirmed,
+}
+
 pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
     min_interval_ms: u64,
@@ -122,8 +133,9 @@ pub(crate) struct Pacemaker {
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
-    /// Whether the links of many members are congested.
-    is_congested: bool,
+    /// Whether the member sees no certificates, because its new leader is catching up.
+    is_behind: bool,
+    congestion: CongestionLevel,
     /// The time that the latest cut took to arrive.
     update_ms: u64,
 }
@@ -147,7 +159,8 @@ impl Pacemaker {
             serving_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
-            is_congested: false,
+            is_behind: false,
+            congestion: CongestionLevel::None,
             update_ms: 0,
         }
     }
@@ -237,7 +250,8 @@ impl Pacemaker {
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
-        let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { 0 };
+        let congested_ms =
+            if self.congestion == CongestionLevel::None { 0 } else { CONGESTED_INTERVAL_MS };
         overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(self.get_base_interval_ms())
     }
 
@@ -279,7 +293,7 @@ impl Pacemaker {
             (3 * self.update_ms).clamp(OVERLOADED_TIMEOUT_MS, MAX_OVERLOADED_TIMEOUT_MS);
         if self.is_overloaded {
             overloaded_ms
-        } else if self.is_congested {
+        } else if self.is_congested() || self.is_behind {
             CONGESTED_TIMEOUT_MS.max(self.min_timeout_ms)
         } else {
             self.min_timeout_ms
@@ -325,11 +339,29 @@ impl Pacemaker {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.is_congested
+        self.congestion() == CongestionLevel::Confirmed
     }
 
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.is_congested = is_congested;
+    pub fn congestion(&self) -> CongestionLevel {
+        self.congestion
+    }
+
+    pub fn set_congestion(&mut self, level: CongestionLevel) {
+        if std::mem::replace(&mut self.congestion, level) != level {
+            tracing::debug!(?level, "the congestion has changed");
+        }
+    }
+
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
+    }
+
+    pub fn round_trips(&self) -> RoundTrips {
+        self.round_trips
+    }
+
+    pub fn min_interval_ms(&self) -> u64 {
+        self.min_interval_ms
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -385,7 +417,9 @@ impl Pacemaker {
 
     /// Returns whether the latest aggregator has slow rounds, which its predecessor had not.
     pub fn is_aggregator_slow(&self, now_ms: u64) -> bool {
-        self.is_pipelining(now_ms) && !self.is_congested && self.aggregators.is_latest_alone_slow()
+        self.is_pipelining(now_ms)
+            && self.congestion == CongestionLevel::None
+            && self.aggregators.is_latest_alone_slow()
     }
 
     /// Returns whether the latest aggregator has been slower than earlier ones for long enough to resign.

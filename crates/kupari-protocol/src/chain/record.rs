@@ -1,13 +1,15 @@
 //! The log records that change the state of the payers' chains.
 
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Digest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, ViewChanges};
 use kupari_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, RemittanceProof,
-    SignedHeader,
+    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, PackedBatches,
+    RemittanceProof, SignedHeader,
 };
 
 use crate::chain::state::logged_batch::LoggedBatch;
@@ -52,6 +54,12 @@ define_tagged_enum! {
             #[borsh(skip)]
             heads: Vec<Arc<Head>>,
         } = 80,
+        /// An `Advance` with many batches, in a third of the bytes.
+        PackedAdvance {
+            entries: Vec<CutEntry>,
+            #[borsh(serialize_with = "write_packed_batches", deserialize_with = "read_packed_batches")]
+            batches: Vec<(Arc<Batch>, Arc<Head>)>,
+        } = 87,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
         /// Ends [`Recovery::Locks`].
@@ -95,6 +103,21 @@ define_tagged_enum! {
     }
 }
 
+fn write_packed_batches(
+    batches: &[(Arc<Batch>, Arc<Head>)],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    PackedBatches::new(batches.iter().map(|(batch, head)| (&**head, batch.payments())))
+        .serialize(writer)
+}
+
+fn read_packed_batches(reader: &mut impl io::Read) -> io::Result<Vec<(Arc<Batch>, Arc<Head>)>> {
+    let batches = PackedBatches::deserialize_reader(reader)?.unpack(usize::MAX)?.into_iter();
+    Ok(batches
+        .map(|(head, payments)| (Batch::new(head.to_signed(), payments).into(), head))
+        .collect())
+}
+
 impl ChainRecord {
     /// Returns the record that locks `batches`, each of which passed `Cut::check_extension`.
     pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
@@ -114,7 +137,11 @@ impl ChainRecord {
                 && head.signature == batch.signed().signature
         };
         if !entries.is_empty() || !batches.iter().enumerate().all(is_leaf) {
-            return Self::Advance { entries, batches: batches.to_vec() };
+            let batches = batches.to_vec();
+            return match batches.len() < PackedBatches::MIN_COUNT {
+                true => Self::Advance { entries, batches },
+                false => Self::PackedAdvance { entries, batches },
+            };
         }
         let (batches, heads) =
             batches.iter().cloned().map(|(batch, head)| (LoggedBatch::Whole(batch), head)).unzip();
@@ -128,6 +155,7 @@ impl ChainRecord {
                 | Self::CertifyRemainingLocks { .. }
                 | Self::AddAccounts { .. }
                 | Self::Advance { .. }
+                | Self::PackedAdvance { .. }
                 | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)
                 | Self::ObserveViewChanges(_)
@@ -174,7 +202,8 @@ impl MemberState {
                 let batches = LoggedBatch::expand_bundle(batches, &self.chain.cut);
                 self.apply_bundle_batches(certificate, &batches, &[], heads, observer);
             }
-            ChainRecord::Advance { entries, batches } => {
+            ChainRecord::Advance { entries, batches }
+            | ChainRecord::PackedAdvance { entries, batches } => {
                 for entry in entries {
                     self.advance_head(&entry.head, observer, |cut| _ = cut.merge_entry(entry));
                 }
@@ -297,5 +326,17 @@ mod tests {
             });
             assert_eq!(actual, expected);
         }
+    }
+
+    #[test]
+    fn decoded_packed_advance_has_the_same_batches() {
+        let (network, payer) = (TestNetwork::new(4, 100), AccountId(1));
+        let mut cut = Cut::new(&network.membership);
+        let batches = Vec::from_iter((0..PackedBatches::MIN_COUNT).map(|number| {
+            let batch = network.pay(&mut cut, payer, &[(AccountId(2), 1)][..number.min(1)]);
+            (Arc::new(batch), cut.get_head(payer).unwrap().clone())
+        }));
+        let decoded = decode(&encode(&ChainRecord::create_advance(Vec::new(), &batches))).unwrap();
+        assert!(matches!(decoded, ChainRecord::PackedAdvance { batches: it, .. } if it == batches));
     }
 }

@@ -58,7 +58,7 @@ impl Leader {
         self.catch_up.cut_sync.requests.handle_link_change(self.step.now_ms(), peer);
         if is_connected {
             self.resend_link_report(peer);
-            self.catch_up.cut_sync.handle_connected(&mut self.chain, peer);
+            self.catch_up.cut_sync.handle_connected(&self.step, &mut self.chain, peer);
             self.catch_up.auditor.handle_connected(peer);
             self.payments.failure_backup.handle_connected(peer);
             self.feed.backfill.handle_connected(&mut self.step, peer);
@@ -279,7 +279,7 @@ impl Leader {
                 .early_bundles
                 .push(EarlyBundle { aggregator, bundle, certificate }, has_honest_payer);
         } else if has_honest_payer {
-            self.catch_up.cut_sync.requests.handle_applied_bundle();
+            self.catch_up.cut_sync.handle_applied_bundle();
         }
         if [aggregator, ranking.select_aggregator(step)].contains(&step.member) {
             self.jobs.set_busy_until(pacemaker.get_busy_until_ms());

@@ -24,6 +24,10 @@ impl Leader {
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
         self.set_round_trips(round_trips_ms);
         let step = &mut self.step;
+        // The other members have the previous leader's report, and a broadcast would delay the catch-up.
+        if self.catch_up.cut_sync.is_takeover_recent(step.now_ms()) {
+            return;
+        }
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
         let requests = &self.catch_up.cut_sync.requests;

@@ -23,6 +23,9 @@ const MIN_PATH_CHANGE_MS: u64 = 20;
 /// The shortest round trip is remembered for one to two such periods, so a longer route is learned.
 const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
+/// A link that has been passive for this long was opened at a calm time, so one sample describes it. Further ones
+/// would be pings with every member while its new leader catches up.
+const MIN_CALM_PASSIVE_MS: u64 = 3_000;
 /// A passive link is pinged after this many times [`PingTiming::interval_ms`].
 const PASSIVE_INTERVAL_FACTOR: u64 = 2;
 
@@ -99,6 +102,8 @@ pub(super) struct PingTracker {
     is_passive: bool,
     /// Whether nothing has arrived since some time before the link stopped being passive.
     is_unconfirmed: bool,
+    /// The time for which it has been passive in all.
+    passive_ms: u64,
     /// The repair bytes that the next ping covers, if one is due.
     due_ping: Option<usize>,
     due_ack: Option<u32>,
@@ -151,7 +156,7 @@ impl PingTracker {
 
     /// Returns whether a ping became overdue in the latest tick.
     pub fn has_become_overdue(&self) -> bool {
-        self.unanswered_ms == OVERDUE_MS && !self.is_passive
+        self.unanswered_ms == OVERDUE_MS && !self.is_passive && !self.is_unconfirmed
     }
 
     pub fn note_sent_message(&mut self) {
@@ -199,11 +204,16 @@ impl PingTracker {
         host_delay: HostDelay,
     ) -> Option<(usize, RoundTrip)> {
         let index = self.unanswered.iter().position(|ping| ping.token == token)?;
+        // This ping only tests the link, along with all others of a busy node.
+        let earlier = self.round_trip.filter(|_| self.is_unconfirmed);
         self.reset_silence();
         let elapsed_ms = now_ms - self.unanswered[index].sent_ms;
         let HostDelay { wait_ms, min_round_trip_ms } = host_delay;
         let latest_ms = elapsed_ms.saturating_sub(wait_ms).max(min_round_trip_ms.min(elapsed_ms));
         let repair_bytes = self.unanswered.drain(..=index).map(|ping| ping.repair_bytes).sum();
+        if let Some(earlier) = earlier {
+            return Some((repair_bytes, earlier));
+        }
         let mut known_min_ms = self.round_trip.map(|round_trip| round_trip.min_ms);
         if now_ms >= self.period_end_ms {
             self.period_end_ms = now_ms + MIN_ROUND_TRIP_PERIOD_MS;
@@ -223,6 +233,7 @@ impl PingTracker {
     pub fn handle_tick(&mut self, timing: PingTiming) {
         self.silence_ms += TICK_MS;
         self.since_ping_ms += TICK_MS;
+        self.passive_ms += if self.is_passive { TICK_MS } else { 0 };
         let interval_ms =
             timing.interval_ms * if self.is_passive { PASSIVE_INTERVAL_FACTOR } else { 1 };
         // A ping that a full socket has not taken counts as unanswered.
@@ -241,7 +252,7 @@ impl PingTracker {
     }
 
     fn needs_confirmation(&self) -> bool {
-        self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT
+        self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT && self.passive_ms < MIN_CALM_PASSIVE_MS
             || self.round_trip.is_some_and(|RoundTrip { latest_ms, recent_min_ms, .. }| {
                 is_path_longer(latest_ms, recent_min_ms)
             })

@@ -311,6 +311,7 @@ impl<R: Rng> Corrupter<'_, R> {
         match message {
             // A part of a solvent cut need not be solvent.
             PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) => {
+                update.unpack_batches().expect("the node has packed them");
                 update.entries.retain(|_| rng.random());
                 update.batches.retain(|_| rng.random());
             }

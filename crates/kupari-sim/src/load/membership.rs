@@ -121,7 +121,7 @@ impl LoadSimulation {
 
     fn send_update(&mut self, index: usize, update: LedgerUpdate) {
         match self.max_block_delay_ms {
-            0 => self.members[index].inbox.push(Input::LedgerUpdate(update)),
+            0 => self.members[index].push_to_all_nodes(Input::LedgerUpdate(update)),
             max_delay_ms => (self.delayed_inputs).schedule(
                 self.rng.random_range(1..=max_delay_ms),
                 (index, Input::LedgerUpdate(update)),

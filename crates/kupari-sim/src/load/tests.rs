@@ -1,4 +1,5 @@
 mod collectors;
+mod disruptions;
 mod membership;
 
 use std::cell::RefCell;

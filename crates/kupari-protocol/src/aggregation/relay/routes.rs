@@ -80,7 +80,10 @@ impl Routes {
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
         };
-        form_groups(&plan, &ranked, get_distance_ms).into()
+        // If most members are congested, the others could not relay for them.
+        let can_relieve = 3 * topology.congested().len() <= 2 * ranked.len();
+        let exempt = if can_relieve { topology.congested() } else { &MemberSet::default() };
+        form_groups(&plan, &ranked, exempt, get_distance_ms).into()
     }
 
     /// Gives `member` its nearest relays again. After congestion, relays from further away would keep

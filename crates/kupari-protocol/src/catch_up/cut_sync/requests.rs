@@ -83,6 +83,14 @@ impl RequestScheduler {
         self.overload.is_overloaded
     }
 
+    pub fn cancel_claimant_request(&mut self) {
+        self.claimant_request_ms = None;
+    }
+
+    pub fn clear_overload(&mut self) {
+        self.overload = OverloadDetector::default();
+    }
+
     /// Returns the time that the latest answer took, or 0 if it was quick.
     pub fn get_update_duration_ms(&self) -> u64 {
         self.regular.answer_duration_ms
