@@ -15,14 +15,23 @@ and then merge the seal that executed the batch without ever seeing the second. 
 | The ledger serves executed batches for good | It needs another mirrored store and another call, and does not help while the ledger is down. Not built. |
 | **The ledger sends the rows with the seal, and every member keeps them** | Chosen. The ledger keeps them only while the seal is the accepted head, for at most a closing window. Nearly any member can then answer. |
 
-The payee's half stays in its state rather than in its history, bounded at 64 KiB per payer. A payer decides when remittances arrive late, so it could otherwise fill the history.
+The payee's half stays in its state rather than in its history, bounded at 64 KiB per payer and a shared 16 MiB. A payer decides when remittances arrive late, so it could otherwise fill the history.
 
 The first version asked for rows 1 s after any merge. A member on a thin link merges all the time, and then received rows that the payers were sending anyway:
 `member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers` failed. Without a seal, the first query now waits for 20 s.
+
+Members first answered from their recent batches too. A change that dropped those batches' totals to save memory disabled that silently, because no test covered it.
+Each member now derives the rows of the window below a seal from its cut, and keeps them with the executed ones.
+
+## On real processes
+
+A script paused four of seven members under load, froze the payer's key, wiped the payer, resumed the four and replaced the key. It then submitted every id again.
+With a pause of about a second, 6 of 20 runs lost ids before the change, and 0 of 40 after it. So did none of 32 with pauses of up to 8 s, or of 20 with about 20 s.
+The script is not a scenario, because a payee that closes the link before reading it would fail it within the fault model. No run showed that.
 
 ## The same loss without a seal
 
 By the code, the ids were also lost without retained batches when the recovering payer finished the window itself. It now keeps those rows, and gets the same query.
 An imported receipt also waited until the imports covered everything that the feed lacked. One that proves that it is next is now delivered at once.
 
-Remittances of a batch that was certified normally stay unmatched if the payer has merged past it and no member still retains it. The payer's backup at its successors covers that case.
+Remittances of a batch that was certified normally stay unmatched if the payer has merged past it and no seal follows. The payer's backup at its successors covers that case.

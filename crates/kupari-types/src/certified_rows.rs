@@ -1,5 +1,6 @@
 //! The public half of every receipt of one batch.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::decode_bounded_list;
 use crate::{
     AccountId, Batch, CertificateVerifier, Head, MAX_BATCH_PAYMENTS, PaymentList, PaymentProof,
-    Receipt,
+    Receipt, Row, Totals,
 };
 
 /// A certified batch, from which each payee gets the receipt that matches its remittances.
@@ -27,6 +28,26 @@ impl CertifiedRows {
         let totals = batch.get_totals().filter(|_| batch.header().has_payments())?;
         let payments = batch.payments().clone();
         Some(Self { head, totals: payments.select_totals(totals).collect(), payments })
+    }
+
+    /// Returns the rows of those of the consecutive `batches`, newest first, that have payments. The payer has
+    /// `totals` after the newest.
+    pub fn from_descending_chain<'a>(
+        batches: impl Iterator<Item = (&'a Arc<Head>, &'a Batch)>,
+        totals: &Totals,
+    ) -> Vec<Self> {
+        let mut later_amounts = BTreeMap::<AccountId, u64>::new();
+        let create_rows = |(head, batch): (&Arc<Head>, &Batch)| {
+            let payments = batch.payments().clone();
+            let get_total = |(row, total): (Row, u64)| {
+                let later_amount = later_amounts.entry(row.payee).or_default();
+                total - std::mem::replace(later_amount, *later_amount + row.amount)
+            };
+            let totals =
+                payments.iter().zip(payments.select_totals(totals)).map(get_total).collect();
+            Self { head: head.clone(), payments, totals }
+        };
+        batches.filter(|(_, batch)| batch.header().has_payments()).map(create_rows).collect()
     }
 
     /// Returns the receipt of `payee` without remittances, if the batch pays it.

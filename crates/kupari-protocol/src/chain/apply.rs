@@ -18,7 +18,9 @@ use super::membership::is_certificate_live;
 use super::recent::AppliedBatch;
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-use crate::chain::released::{keep_ancestor_heads, keep_released_locks, keep_replaced_heads};
+use crate::chain::released::{
+    keep_ancestor_heads, keep_released_locks, keep_replaced_heads, keep_rows_below_seals,
+};
 use crate::chain::state::batches::create_heads;
 use crate::chain::verified::{Verified, VerifiedCertificate};
 use crate::message::Bundle;
@@ -318,6 +320,7 @@ pub(super) fn record_advance(
     let locks = payers.iter().flat_map(|&payer| &step.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
     keep_replaced_heads(step, &entries);
+    keep_rows_below_seals(step, &chain.recent, &entries);
     let own_entry = entries.iter().find(|entry| entry.payer() == step.member);
     let signatures = own_entry.map(|entry| step.sign_ancestors(entry.head.header()));
     if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {

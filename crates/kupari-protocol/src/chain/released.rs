@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kupari_types::{Batch, CertifiedRows, CutEntry, Digest, PaymentProof, SignedHeader};
+use kupari_types::{
+    Batch, CertifiedRows, CutEntry, Digest, MAX_LOCKED_HEADERS, PaymentProof, SignedHeader,
+};
 
 use crate::chain::Chain;
-use crate::chain::recent::AppliedBatch;
+use crate::chain::recent::{AppliedBatch, RecentBatches};
 use crate::chain::record::ChainRecord;
 use crate::history::forgotten::{UncertifiedReceipt, get_certified_index};
 use crate::history::{HistoryBody, HistoryRecord};
@@ -61,6 +63,23 @@ fn keep_seals(step: &mut Step, entries: &[CutEntry]) {
     for entry in entries.iter().filter(|entry| entry.head.header().is_seal()) {
         if get_certified_index(&entry.head) > step.state().cut().get_index(entry.payer()) {
             step.record(HistoryRecord::AppendHistory(HistoryBody::Seal(entry.head.clone())));
+        }
+    }
+}
+
+/// Keeps the last window of the `recent` batches of each member whose seal is among `entries`. A payee that was
+/// paused merges that seal too, and so skips them.
+pub(super) fn keep_rows_below_seals(step: &mut Step, recent: &RecentBatches, entries: &[CutEntry]) {
+    let seals = entries.iter().filter(|entry| entry.head.header().is_seal());
+    for payer in seals.map(CutEntry::payer).filter(|payer| !payer.is_light()) {
+        let cut = step.state().cut();
+        let mut digest = *cut.get_head_digest(payer);
+        let chain = recent.iter_from(payer, 0).rev().take(MAX_LOCKED_HEADERS).take_while(|it| {
+            std::mem::replace(&mut digest, it.batch.header().previous) == *it.batch.digest()
+        });
+        let batches = chain.map(|applied| (&applied.head, applied.batch.as_ref()));
+        for rows in CertifiedRows::from_descending_chain(batches, cut.get_totals(payer)) {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
         }
     }
 }

@@ -53,10 +53,8 @@ impl Feed {
             FeedMessage::SealQuery { payer, index } => {
                 return Ok(Some(FeedJob::AnswerSealQuery { payer, index }));
             }
-            // The payer may have been admitted in a block that this member lacks.
             FeedMessage::RowQuery { payer, indexes } => {
-                let is_member = payer.index() < step.membership.registry.account_count();
-                return Ok(is_member.then_some(FeedJob::AnswerRowQuery { payer, indexes }));
+                return Ok(Some(FeedJob::AnswerRowQuery { payer, indexes }));
             }
             FeedMessage::BareReceipts(receipts)
                 if !step.state().unmatched_remittances().is_empty() =>

@@ -196,11 +196,7 @@ impl Importer {
         }
         let is_complete = amount == u128::from(state.get_uncovered_amount(Incoming, payer));
         for receipt in deliverable {
-            let state = step.state();
-            let is_next = receipt.get_total_before()
-                == Some(state.get_coverage(Incoming, payer).total)
-                && receipt.compute_amount() <= state.get_uncovered_amount(Incoming, payer).into();
-            if !is_complete && !is_next {
+            if !is_complete && !step.state().is_next_receipt(&receipt) {
                 break;
             }
             step.record(FeedRecord::Deliver(Receipt::clone(&receipt)));

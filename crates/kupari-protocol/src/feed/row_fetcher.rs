@@ -5,8 +5,8 @@
 //! with the batch's rows and certificate, which are public, so any member may supply them:
 //!
 //! - every member keeps the rows that a seal has executed, and gets them from the ledger with the seal;
-//! - a recovering payer keeps those of the forgotten batches that it applies; and
-//! - every member has those of its recent batches.
+//! - it also keeps those of the window below each seal; and
+//! - a recovering payer keeps those of the forgotten batches that it applies.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +14,6 @@ use std::io;
 use kupari_types::{AccountId, Receipt, get_generation};
 use rand::seq::IndexedRandom;
 
-use crate::chain::recent::RecentBatches;
 use crate::feed::record::FeedRecord;
 use crate::history::HistoryStore;
 use crate::history::forgotten::find_certified_rows;
@@ -102,20 +101,16 @@ fn send_queries(step: &mut Step, payer: AccountId) {
     }
 }
 
-/// Returns the receipts of `payee`, without remittances, from the batches of the member `payer` at `indexes`.
+/// Returns the receipts of `payee`, without remittances, from the kept batches of `payer` at `indexes`.
 pub(crate) fn find_bare_receipts(
     history: &mut dyn HistoryStore,
-    recent: &RecentBatches,
     [payer, payee]: [AccountId; 2],
     indexes: &[u64],
 ) -> io::Result<Vec<Receipt>> {
     let mut receipts = Vec::new();
     for &index in indexes {
-        receipts.extend(match recent.get(payer, index) {
-            Some(applied) => Receipt::new(applied.head.as_ref().clone(), &applied.batch, payee),
-            None => find_certified_rows(history, payer, index)?
-                .and_then(|rows| rows.create_receipt(payee)),
-        });
+        let rows = find_certified_rows(history, payer, index)?;
+        receipts.extend(rows.and_then(|rows| rows.create_receipt(payee)));
     }
     Ok(receipts)
 }

@@ -7,14 +7,16 @@
 //! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
 //! copy of the ids, without which it holds every payment. So remittances also go into the member's
 //! state, where they outlast its leader: on arrival, or with the lock if they are large. Those that are
-//! stored or locked do not expire.
+//! stored or locked do not expire, and neither do those of a payer that is disconnected or being sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, Batch, MAX_BATCH_PAYMENTS, Remittance, RemittanceProof, Usage};
+use kupari_types::{
+    AccountId, Batch, MAX_BATCH_PAYMENTS, Remittance, RemittanceProof, Usage, get_generation,
+};
 use rand::seq::IndexedRandom;
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
@@ -133,8 +135,11 @@ impl EarlyRemittances {
                     let units = -(entry.memory_bytes as i64);
                     self.unverified_bytes.add_units(step.now_ms(), key.0, units);
                 }
+                // A member that is merely behind would write every large proof to its log once more.
                 Attachment::UnknownBatch(proof)
-                    if entry.encoded_bytes <= MAX_UNMATCHED_BYTES && may_be_skipped(step, key) =>
+                    if may_be_skipped(step, key)
+                        && (entry.encoded_bytes <= MAX_UNMATCHED_BYTES
+                            || get_generation(key.1) < get_generation(cut.get_index(key.0))) =>
                 {
                     unmatched.push(FeedRecord::KeepUnmatchedRemittances(key, proof));
                 }
@@ -174,7 +179,11 @@ impl EarlyRemittances {
             if is_stored || step.state().find_lock(payer, index).is_some() {
                 entry.received_ms = step.now_ms();
             }
-            let expires_at_ms = entry.received_ms + LIFETIME_MS;
+            let is_sealing = step.state().ledger().get_account(payer).seal.is_some();
+            let expires_at_ms = match is_sealing || !step.peers.is_connected(payer) {
+                true => step.now_ms() + LIFETIME_MS,
+                false => entry.received_ms + LIFETIME_MS,
+            };
             if expires_at_ms <= step.now_ms() {
                 self.memory_bytes -= entry.memory_bytes;
                 return false;
@@ -311,6 +320,7 @@ mod tests {
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
         let mut step = Step::from_test_network(&TestNetwork::new(300, 0));
         let (mut early, honest_key) = (EarlyRemittances::new(&step), (AccountId(299), 1));
+        (1..300).for_each(|payer| step.peers.set_connected(AccountId(payer), true));
         let filler = create_proof(75);
         let fill_memory = |early: &mut EarlyRemittances, step: &Step| {
             for key in (1..100).flat_map(|payer| {

@@ -120,9 +120,8 @@ impl Leader {
                     Ok(())
                 }
                 Job::Feed(FeedJob::AnswerRowQuery { payer, indexes }) => {
-                    let (recent, pair) = (&self.chain.recent, [payer, peer]);
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        find_bare_receipts(committed.history, recent, pair, &indexes)
+                        find_bare_receipts(committed.history, [payer, peer], &indexes)
                     });
                     let receipts = catch_damage(result)?.unwrap_or_default();
                     let work_bytes = receipts.len() * ROW_TREE_BYTES;
@@ -258,8 +257,14 @@ fn import_bare_receipts(
             tracing::debug!(?error, "the unmatched remittances yield no receipt");
             break;
         }
-        let index = Some(receipt.certified.header.index);
-        step.record(FeedRecord::DropUnmatchedRemittances(receipt.payer(), index));
+        // As with a payer's page. The importer would wait for proof that no seal has omitted the batch.
+        if step.state().is_next_receipt(&receipt) {
+            step.record(FeedRecord::Deliver(receipt.clone()));
+        }
+        if step.state().has_reported_receipt(&receipt) {
+            let index = Some(receipt.certified.header.index);
+            step.record(FeedRecord::DropUnmatchedRemittances(receipt.payer(), index));
+        }
     }
     Ok(())
 }

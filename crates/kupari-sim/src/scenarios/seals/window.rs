@@ -248,7 +248,9 @@ fn recover_ids_from_an_offline_payee(
     let payees =
         [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3), AccountId(3), AccountId(3)];
     let batches = simulation.fill_window(&payees, payees.len())?;
-    simulation.lock_batches(&batches[..payee_lock_count], &[PAYEE])?;
+    if payee_lock_count > 0 {
+        simulation.lock_batches(&batches[..payee_lock_count], &[PAYEE])?;
+    }
     let last_bundle = simulation.lock_batches(&batches, &list_members(3..9))?;
     simulation.crash_member(PAYEE);
     simulation.crash_member(PAYER);
@@ -303,6 +305,42 @@ fn payee_without_locks_keeps_the_ids_of_a_sealed_window() -> Outcome {
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
         simulation.wait_for_seal(PAYER)
     })
+}
+
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_window_that_was_certified_before_a_seal() -> Outcome {
+    recover_ids_from_an_offline_payee(0, true, |simulation, last_bundle| {
+        simulation.reveal_certificate(last_bundle, &list_members(3..9))?;
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)
+    })
+}
+
+/// The payee stores remittances above 64 KiB only with a lock, and the seal outlasts their usual lifetime.
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_large_sealed_batch() -> Outcome {
+    const PAYMENT_COUNT: usize = 2_000;
+    let mut config = create_window_config(7);
+    (config.tuning.max_batch_payments, config.members[PAYER.index()].deposit) =
+        (PAYMENT_COUNT, 10 * DEPOSIT);
+    let mut simulation = start_network(config)?;
+    let client = &mut simulation.groups[PAYER.index()].client;
+    for _ in 0..PAYMENT_COUNT {
+        let index = client.add_payment(PAYEE, 1);
+        client.payments[index].request.remittance.reference = format!("{index:x>60}");
+    }
+    simulation.submit_payments(PAYER.index(), &Vec::from_iter(0..PAYMENT_COUNT));
+    let batches = simulation.fill_window(&[], 1)?;
+    assert_eq!(batches[0].header().sequence_count as usize, PAYMENT_COUNT);
+    simulation.lock_batches(&batches, &[AccountId(3)])?;
+    simulation.crash_member(PAYER);
+    simulation.run_for(60_000)?;
+    simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+    simulation.wait_for_seal(PAYER)?;
+    simulation.run_for(5_000)?;
+    let feed = &simulation.groups[PAYEE.index()].client.feed;
+    assert!(feed.get_received_total(PAYER) > 0 && feed.has_all_details());
+    Ok(())
 }
 
 /// The payer submits its own window to the seal, so only the ledger has the rows once the payer is wiped.
