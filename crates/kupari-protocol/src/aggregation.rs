@@ -101,6 +101,23 @@ impl Aggregation {
         }
     }
 
+    /// Returns whether neither round trips, nor probes, nor shards show queueing delay on this member's link.
+    pub fn is_link_clear(&self, step: &Step) -> bool {
+        self.pacemaker.is_link_clear()
+            && !self.ranking.topology.congested().contains(step.member)
+            && !self.relay.has_overtaken_bundles()
+    }
+
+    /// Returns whether the bundle with `root` has been sent to this member, and awaits its certificate.
+    pub fn has_seen_bundle(&self, step: &Step, root: &Digest) -> bool {
+        self.relay.awaits_bundle(root) || self.endorser.awaits_certificate(step, root)
+    }
+
+    /// Returns whether `root` is that of one of the latest applied bundles, and `aggregator` sent it.
+    pub fn has_certified(&self, aggregator: AccountId, root: &Digest) -> bool {
+        self.certified_roots.iter().any(|it| (it.0, &it.1) == (aggregator, root))
+    }
+
     /// Sends the shares that the gate has released.
     pub fn send_shares(
         &mut self,
@@ -173,10 +190,12 @@ impl Aggregation {
             &mut self.pacemaker,
             is_suspected,
         );
+        self.pacemaker.expire_round(step.now_ms());
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);
         self.own_certificates.extend(collector.advance(step, ranking, relay));
+        aggregator.solo_rounds.has_backlog = endorser.has_unexpected_backlog();
         let bundles = aggregator.advance(step, chain, pacemaker, ranking);
         if let Some(largest) = bundles.iter().max_by_key(|bundle| bundle.batches.len())
             && ranking.select_aggregator(step) == step.member

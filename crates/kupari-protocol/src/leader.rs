@@ -302,7 +302,9 @@ impl Leader {
         self.aggregation.advance_rounds(step, &mut self.chain);
         // The backfill takes the gaps of the inboxes in this step.
         self.feed.importer.advance(step, committed, &mut self.feed.inboxes)?;
-        self.feed.inboxes.advance(step, &mut self.chain.fetch_queue, &mut self.feed.backfill);
+        let is_link_clear = self.aggregation.is_link_clear(step);
+        let (fetch_queue, backfill) = (&mut self.chain.fetch_queue, &mut self.feed.backfill);
+        self.feed.inboxes.advance(step, fetch_queue, backfill, is_link_clear);
         self.feed.row_fetcher.advance(step);
         self.feed.receipt_backup.advance(step, committed.state);
         self.feed.backfill.complete_forgotten_batches(step, committed.history)?;
@@ -337,7 +339,8 @@ impl Leader {
         query_bounds(step, &mut self.chain);
         let Aggregation { lock_completer, ranking, aggregator, .. } = &mut self.aggregation;
         lock_completer.advance(step, ranking, aggregator);
-        aggregator.request_solo_round(step, self.payer.submitter.take_solo_batches());
+        aggregator.solo_rounds.request_round(step, self.payer.submitter.take_solo_batches());
+        self.catch_up.cut_sync.requests.is_link_clear = is_link_clear;
         self.catch_up.cut_sync.advance(
             step,
             &mut self.chain,

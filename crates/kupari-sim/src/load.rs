@@ -152,7 +152,17 @@ impl LoadSimulation {
     }
 
     /// Like [`Self::start`], and the members at `trio_indexes` have two followers each.
-    fn start_with_trios(mut config: Config, shape: NetworkShape, trio_indexes: &[usize]) -> Self {
+    fn start_with_trios(config: Config, shape: NetworkShape, trio_indexes: &[usize]) -> Self {
+        let mut simulation = Self::new(config, shape);
+        trio_indexes.iter().for_each(|&index| simulation.create_trio(index));
+        simulation.run_for(2_000);
+        simulation.set_connectivity(|_, _| true);
+        simulation.run_for(12_000);
+        simulation
+    }
+
+    /// Creates members that have no connections.
+    fn new(mut config: Config, shape: NetworkShape) -> Self {
         let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
@@ -163,7 +173,7 @@ impl LoadSimulation {
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
         let create_member =
             |member| Member::new(&membership, member, rng.random(), &config.tuning, 0);
-        let mut simulation = Self {
+        Self {
             rate: 0,
             rewriter: None,
             adversary: None,
@@ -184,12 +194,7 @@ impl LoadSimulation {
             request_count: 0,
             now_ms: 0,
             rng,
-        };
-        trio_indexes.iter().for_each(|&index| simulation.create_trio(index));
-        simulation.run_for(2_000);
-        simulation.set_connectivity(|_, _| true);
-        simulation.run_for(12_000);
-        simulation
+        }
     }
 
     fn set_core_count(&mut self, core_count: usize) {

@@ -11,7 +11,9 @@
 //! excluded from later bundles, and collects its own quorum in a bundle that has nobody else's batch.
 
 mod delegation;
+mod public_heads;
 mod round;
+mod solo;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -24,7 +26,9 @@ use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Header, ShareLimits};
 
 use self::delegation::Delegation;
+use self::public_heads::PublicHeads;
 use self::round::{BundleRound, Origin};
+use self::solo::SoloRounds;
 use self::suspects::Suspects;
 use self::ticker::Ticker;
 use super::endorser::MAX_REDUCTION_COUNT;
@@ -35,7 +39,7 @@ use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::pacemaker::Pacemaker;
-use crate::chain::rules::{Validation, validate_batch, validate_chain};
+use crate::chain::rules::{Validation, validate_batch};
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
 use crate::safety::iter_chains;
@@ -47,6 +51,8 @@ const MAX_LATE_ROUND_COUNT: usize = 8;
 /// The most batches of light accounts in open rounds, of which one bundle has at most half. Their rate thus follows
 /// what the members can do, and a member's bundle waits behind no more than these.
 const MAX_OPEN_LIGHT_COUNT: usize = 4_096;
+/// The intervals between two bundles of the payers with [private heads](public_heads).
+const PRIVATE_BUNDLE_INTERVAL_COUNT: u64 = 3;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -70,13 +76,16 @@ pub(crate) struct Aggregator {
     queue: SubmissionQueue,
     /// By payer, the index of the latest batch that it has queued in this step.
     unanswered: BTreeMap<AccountId, u64>,
-    /// Chains that each get a bundle of their own, two per timeout.
-    solo_chains: Vec<Vec<Arc<Batch>>>,
+    pub solo_rounds: SoloRounds,
     /// Oldest first.
     rounds: Vec<BundleRound>,
     suspects: Suspects,
+    /// By payer, the highest index in a certified bundle of this aggregator.
+    certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
-    next_solo_bundle_ms: u64,
+    pub public_heads: PublicHeads,
+    /// When the next bundle for the payers with private heads may be sent.
+    next_private_bundle_ms: u64,
     /// The number of key changes under which `queue` is verified.
     key_change_count: usize,
     pub delegation: Delegation,
@@ -89,11 +98,13 @@ impl Aggregator {
             unverified: Vec::new(),
             queue: SubmissionQueue::new(step.membership.registry.account_count()),
             unanswered: BTreeMap::new(),
-            solo_chains: Vec::new(),
+            solo_rounds: SoloRounds::default(),
             rounds: Vec::new(),
             suspects: Suspects::default(),
+            certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
-            next_solo_bundle_ms: 0,
+            public_heads: PublicHeads::new(step),
+            next_private_bundle_ms: 0,
             delegation: Delegation::default(),
         }
     }
@@ -102,29 +113,23 @@ impl Aggregator {
         self.queue.add_accounts(account_count);
     }
 
-    /// Collects a quorum for one payer's `batches` alone, so that no other payer and no false objection
-    /// can hold them up. Their signatures must be valid.
-    pub fn request_solo_round(&mut self, step: &mut Step, batches: Vec<Arc<Batch>>) {
-        let Some(payer) = batches.first().map(|batch| batch.header().payer) else { return };
-        self.solo_chains.retain(|queued| queued[0].header().payer != payer);
-        let position = if payer == step.member { 0 } else { self.solo_chains.len() };
-        self.solo_chains.insert(position, batches);
-        step.wake_at(0);
-    }
-
+    /// Checks `batch` for a conflict, and queues it if it `is_accepted`.
     pub fn handle_submit(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
         from: AccountId,
         batch: Arc<Batch>,
+        is_accepted: bool,
     ) -> Result<(), InvalidData> {
         check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
         match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
             Validation::Conflict(other) => chain.check_double_spend(step, &other, batch.signed()),
-            Validation::Behind if from != step.member && !self.has_parent(&batch) => {
+            Validation::Behind
+                if is_accepted && from != step.member && !self.has_parent(&batch) =>
+            {
                 note_deferred_batch(step, chain, &batch);
                 chain.fetch_queue.push(from, FetchReason::Unknown)
             }
@@ -138,7 +143,7 @@ impl Aggregator {
             step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
-        if !self.queue.contains(&batch) {
+        if is_accepted && !self.queue.contains(&batch) {
             self.unverified.push((from, batch));
         }
         if self.unverified.len() >= MAX_UNVERIFIED_COUNT {
@@ -209,8 +214,22 @@ impl Aggregator {
                 AggregationMessage::Certificate { certificate: certificate.clone(), time_ms },
             );
         }
-        for round in self.rounds.extract_if(.., |round| round.root == certificate.root) {
-            self.suspects.release_payers(&round.suspected_payers);
+        if let Some(index) = self.rounds.iter().position(|round| round.root == certificate.root) {
+            let round = self.rounds.remove(index);
+            self.note_certified_round(step, &round);
+        }
+    }
+
+    fn note_certified_round(&mut self, step: &Step, round: &BundleRound) {
+        tracing::debug!(
+            batch_count = round.bundle.batches.len(),
+            duration_ms = step.now_ms() - round.started_ms,
+            "certified a bundle"
+        );
+        self.suspects.release_payers(&round.suspected_payers);
+        for header in round.bundle.batches.iter().map(|batch| batch.header()) {
+            let index = self.certified_indexes.entry(header.payer).or_default();
+            *index = header.index.max(*index);
         }
     }
 
@@ -230,7 +249,7 @@ impl Aggregator {
 
     pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &AccountSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
-            round.note_objection(from, payers.iter());
+            round.note_deferral(from, payers);
         }
     }
 
@@ -250,6 +269,7 @@ impl Aggregator {
         {
             self.verify_submissions(step, chain);
         }
+        self.public_heads.advance(step);
         for index in 0..self.rounds.len() {
             self.advance_round(step, pacemaker, index);
         }
@@ -294,7 +314,15 @@ impl Aggregator {
         // Any number of light accounts may split their locks, which must not fail the members' bundle.
         let light =
             shared.split_off(shared.partition_point(|batch| !batch.header().payer.is_light()));
-        let chains = [shared, light, self.take_solo_batches(step, chain, pacemaker)];
+        let is_private =
+            |it: &mut Arc<Batch>| self.public_heads.is_private(step, it.header().payer);
+        let private = Vec::from_iter(shared.extract_if(.., is_private));
+        if !private.is_empty() {
+            self.next_private_bundle_ms =
+                step.now_ms() + PRIVATE_BUNDLE_INTERVAL_COUNT * pacemaker.get_interval_ms();
+        }
+        let chains =
+            [shared, private, light, self.solo_rounds.take_batches(step, chain, pacemaker)];
         let bundles = chains.into_iter().filter(|batches| !batches.is_empty());
         let bundles = Vec::from_iter(bundles.map(|batches| Arc::new(Bundle { batches })));
         bundles.iter().for_each(|bundle| self.start_round(step, pacemaker, bundle.clone(), None));
@@ -320,12 +348,7 @@ impl Aggregator {
                 ShareCheck::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
-                    self.suspects.release_payers(&round.suspected_payers);
-                    tracing::debug!(
-                        batch_count = round.bundle.batches.len(),
-                        duration_ms = step.now_ms() - round.started_ms,
-                        "certified a bundle"
-                    );
+                    self.note_certified_round(step, &round);
                     certificates.push(certificate.clone());
                     let (certificate, time_ms) =
                         (certificate.into_inner(), ranking.get_time_ms(step));
@@ -352,7 +375,14 @@ impl Aggregator {
             return;
         }
         round.deadline_ms = None;
-        tracing::debug!(is_late, is_blocked, "a round has failed");
+        tracing::debug!(
+            is_late,
+            is_blocked,
+            batch_count = round.bundle.batches.len(),
+            share_count = round.shares.get_share_count(),
+            objection_count = round.iter_objections().count(),
+            "a round has failed"
+        );
         let mut omitted = round.proven_payers.clone();
         // A batch that another aggregator has certified says nothing against its payer.
         let is_pending = |payer: &AccountId| {
@@ -410,6 +440,8 @@ impl Aggregator {
         let is_excluded = |payer| {
             self.suspects.is_excluded(payer, step.now_ms())
                 || chain.has_conflicting_headers(step, payer)
+                || step.now_ms() < self.next_private_bundle_ms
+                    && self.public_heads.is_private(step, payer)
         };
         let open_rounds = self.rounds.iter().filter(|round| round.deadline_ms.is_some());
         let open_batches = open_rounds.map(|round| &round.bundle.batches);
@@ -426,24 +458,6 @@ impl Aggregator {
         batches
     }
 
-    fn take_solo_batches(
-        &mut self,
-        step: &mut Step,
-        chain: &Chain,
-        pacemaker: &Pacemaker,
-    ) -> Vec<Arc<Batch>> {
-        while !self.solo_chains.is_empty() && step.poll_deadline(self.next_solo_bundle_ms) {
-            let mut batches = self.solo_chains.remove(0);
-            batches.retain(|batch| !step.is_applied(batch));
-            batches.truncate(validate_chain(step, chain, &batches).valid_count);
-            if !batches.is_empty() {
-                self.next_solo_bundle_ms = step.schedule(pacemaker.get_timeout_ms() / 2);
-                return batches;
-            }
-        }
-        Vec::new()
-    }
-
     fn start_round(
         &mut self,
         step: &mut Step,
@@ -452,7 +466,8 @@ impl Aggregator {
         origin: Option<Origin>,
     ) {
         let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
-        let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
+        let mut round =
+            BundleRound::new(step, bundle, origin, deadline_ms, &self.certified_indexes);
         self.delegation.start_round(round.root);
         // A repeated bundle keeps the shares that it has.
         if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {

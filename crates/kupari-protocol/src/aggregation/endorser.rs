@@ -64,6 +64,8 @@ pub(crate) struct Endorser {
     /// The bytes that are examined for such aggregators.
     unexpected_bytes: FairShare,
     received_counts: Usage,
+    /// The bundles of such aggregators that were ready at the latest selection.
+    unexpected_ready_count: usize,
 }
 
 impl Endorser {
@@ -75,6 +77,7 @@ impl Endorser {
             next_unexpected_turn_ms: 0,
             unexpected_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             received_counts: Usage::new(member_count),
+            unexpected_ready_count: 0,
         }
     }
 
@@ -246,6 +249,11 @@ impl Endorser {
         }))
     }
 
+    /// Returns whether several bundles of unexpected aggregators wait for their common pace.
+    pub fn has_unexpected_backlog(&self) -> bool {
+        self.unexpected_ready_count > MAX_UNEXPECTED_BUNDLE_COUNT
+    }
+
     /// Examines at most one bundle.
     ///
     /// Flooding cannot crowd out real work: each aggregator is paced, all unexpected ones together
@@ -273,6 +281,7 @@ impl Endorser {
             return;
         }
         let mut best = None;
+        self.unexpected_ready_count = 0;
         for (index, held) in self.bundles.iter_mut().enumerate() {
             let (aggregator, turn_ms) =
                 (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
@@ -281,6 +290,7 @@ impl Endorser {
                 continue;
             }
             let is_expected = ranking.is_expected(step, aggregator);
+            self.unexpected_ready_count += usize::from(!is_expected);
             let allowance_ms =
                 self.unexpected_bytes.get_ready_ms(aggregator, held.byte_count as u64);
             if is_expected || step.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms)) {
@@ -317,7 +327,11 @@ impl Endorser {
                 next_turn_ms
             };
         if !is_expected {
-            self.next_unexpected_turn_ms = next_turn_ms;
+            // While many payers are served, a flood gets no more examinations than they do.
+            self.next_unexpected_turn_ms = match now_ms < pacemaker.get_busy_until_ms() {
+                true => now_ms + pacemaker.get_interval_ms(),
+                false => next_turn_ms,
+            };
             self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
     }

@@ -9,6 +9,7 @@ use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
+use crate::chain::pacemaker::BUSY_PAYER_COUNT;
 use crate::chain::pacemaker::wave::Wave;
 use crate::chain::verified::verify_certificate;
 use crate::message::Bundle;
@@ -49,7 +50,10 @@ impl Aggregation {
     ) -> Result<Option<AggregationEvent>, InvalidData> {
         match message {
             AggregationMessage::Submit(batch) => {
-                self.aggregator.handle_submit(step, chain, from, batch)?
+                // Otherwise a payer could have each member send a bundle, which costs all of them.
+                let is_accepted =
+                    from == step.member || self.ranking.is_expected(step, step.member);
+                self.aggregator.handle_submit(step, chain, from, batch, is_accepted)?
             }
             AggregationMessage::Bundle(bundle) => {
                 self.endorser.handle_bundle(step, &self.pacemaker, from, bundle, step.now_ms())?;
@@ -241,7 +245,7 @@ impl Aggregation {
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
         self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
-        self.ranking.handle_certificate(step, aggregator);
+        self.ranking.handle_certificate(step, aggregator, &certified.new_payers);
         let (payer_count, round_ms) =
             (certified.new_payers.len(), step.now_ms() - certified.received_ms);
         // Byzantine members can keep certifying their own batches through another aggregator. Their short
@@ -250,26 +254,38 @@ impl Aggregation {
             || payer_count > step.membership.committee.fault_tolerance();
         let is_selected = aggregator == self.ranking.select_aggregator(step);
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
-        if is_selected || has_honest_payer {
-            step.stage_times.add_time("round", round_ms);
-            if aggregator != step.member {
-                self.pacemaker.handle_bundle(&certified.bundle);
+        let is_own = aggregator == step.member;
+        let is_busiest = self.ranking.is_busiest(step, aggregator);
+        if is_selected || has_honest_payer || is_own || is_busiest {
+            self.aggregator.public_heads.add_bundle(&certified.bundle);
+        }
+        // A bundle of a few private heads waits for their repair, which says nothing of the network.
+        let is_minor =
+            !has_honest_payer && self.pacemaker.is_minor_bundle(step.now_ms(), payer_count);
+        let is_substituting = is_own && payer_count >= BUSY_PAYER_COUNT;
+        if is_selected || has_honest_payer || is_substituting {
+            if !is_minor {
+                step.stage_times.add_time("round", round_ms);
+                if !is_own {
+                    self.pacemaker.handle_bundle(&certified.bundle);
+                }
+                self.pacemaker.handle_round(aggregator, round_ms);
+                let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
+                self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
             }
-            self.pacemaker.handle_round(aggregator, round_ms);
-            let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
-            self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
-            if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
+            // The payers of a substitute have no other working aggregator.
+            if is_own
+                && self.ranking.is_primary(step, aggregator)
+                && self.pacemaker.is_outpaced(step.now_ms())
             {
                 step.broadcast(AggregationMessage::Resign);
             }
             self.pacemaker.handle_certificate(
                 step.now_ms(),
                 payer_count,
-                is_selected
-                    || aggregator == step.member
-                    || payer_count > step.membership.committee.fault_tolerance(),
+                is_selected || is_own || payer_count > step.membership.committee.fault_tolerance(),
             );
-            self.relay.note_signers(&certificate.signers);
+            self.relay.note_signers(step, aggregator, &certificate.signers);
         }
         let sets_turn =
             is_selected || has_honest_payer && self.ranking.is_likely_primary(step, aggregator);

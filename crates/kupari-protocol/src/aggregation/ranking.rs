@@ -16,22 +16,42 @@
 //! - Every other penalty ends with the turn, except that of an aggregator that was late while the network
 //!   worked. It may be the first choice for several turns, and would cost every payer a timeout in each.
 //!
+//! # Why bad aggregators in a row cost one timeout
+//!
+//! A payer that has left the turn's primary follows the [active](active) aggregator with the most payers, and
+//! takes the next one in the ranking only if there is none. So the first slot owner that certifies late batches
+//! becomes the **substitute** for the rest of the turn, and is the first choice if the next primary fails too.
+//! A resignation does not bring the payer back to the ranking, because the successor may be an accomplice.
+//!
+//! A bad aggregator can be active too, by serving some payers or its accomplices. So with each recent
+//! [failure](Failure), a payer follows fewer of those that have not certified its own batches.
+//!
 //! # Backup slots
 //!
 //! The ledger's clock is divided into slots, each with a pseudorandom owner. A payer with a late batch
 //! submits it to the owner of every slot, so all late payers share one bundle per slot. A longer slot
 //! has the owner of its first [`MIN_SLOT_MS`], so members need not agree on the length.
 
-use kupari_types::{AccountId, Digest, Domain, Membership};
+mod active;
 
+use std::collections::VecDeque;
+
+use kupari_types::{AccountId, AccountSet, Digest, Domain, Membership};
+
+use self::active::ActiveAggregators;
 use crate::aggregation::topology::Topology;
-use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS};
+use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS, TICKING_PAYER_COUNT};
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
+/// After this many recent failures, a payer follows only aggregators that have certified its batches.
+const MAX_FAILURE_COUNT: usize = 4;
+/// After this many recent failures of a censoring primary, the same holds for a return.
+const MAX_CENSOR_COUNT: usize = 2;
+const FAILURE_LIFETIME_MS: u64 = 20_000;
 /// A member that resigns may be standing in for the few before it.
 const RESIGNED_TURN_COUNT: u64 = 4;
 /// Collectors' clocks differ and certificates overtake each other, by less than this.
@@ -46,6 +66,8 @@ struct Penalty {
     /// It failed to get this member's batch certified in time, which counts before this turn.
     late_until_turn: u64,
     return_count: u32,
+    /// The payer does not return to it before this time.
+    return_ms: u64,
     /// It has given up its turns before this one.
     resigned_until_turn: u64,
 }
@@ -54,6 +76,17 @@ impl Penalty {
     fn is_late(&self) -> bool {
         self.turn < self.late_until_turn
     }
+
+    fn has_resigned(&self) -> bool {
+        self.turn < self.resigned_until_turn
+    }
+}
+
+/// A late substitute, or a censor.
+struct Failure {
+    time_ms: u64,
+    /// A payer whose own submissions are lost takes its substitutes for censors too.
+    is_primary: bool,
 }
 
 pub(crate) struct Ranking {
@@ -61,6 +94,9 @@ pub(crate) struct Ranking {
     order: Vec<AccountId>,
     /// By member.
     penalties: Vec<Penalty>,
+    active: ActiveAggregators,
+    /// Latest first.
+    failures: VecDeque<Failure>,
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
     clock_offset_ms: i64,
@@ -87,6 +123,8 @@ impl Ranking {
             topology: Topology::new(membership.registry.account_count()),
             penalties: vec![Penalty::default(); membership.registry.account_count()],
             order,
+            active: ActiveAggregators::default(),
+            failures: VecDeque::new(),
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
@@ -150,9 +188,11 @@ impl Ranking {
     fn iter_reachable_from(&self, step: &Step, position: u64) -> impl Iterator<Item = AccountId> {
         let (earlier, later) = self.order.split_at((position % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
-        members.filter(|&member| {
-            step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
-        })
+        members.filter(|&member| self.is_available(step, member))
+    }
+
+    fn is_available(&self, step: &Step, member: AccountId) -> bool {
+        step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
     }
 
     /// Returns the owner of the backup slot that starts at `start_ms` on the ledger's clock.
@@ -167,13 +207,74 @@ impl Ranking {
     pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
         self.iter_reachable(step, 0).filter(|&member| {
             let penalty = self.get_penalty(step, member);
-            penalty.resigned_until_turn <= penalty.turn
-                && (member == step.member || !penalty.is_late())
+            !penalty.has_resigned() && (member == step.member || !penalty.is_late())
         })
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
-        self.iter_usable(step).next().unwrap_or(step.member)
+        for member in self.iter_reachable(step, 0) {
+            let penalty = self.get_penalty(step, member);
+            if penalty.is_late() && member != step.member {
+                let selected = self.find_substitute(step).or_else(|| self.find_fallback(step));
+                return selected.unwrap_or(step.member);
+            } else if !penalty.has_resigned() {
+                return member;
+            }
+        }
+        step.member
+    }
+
+    /// Returns whether `member` is the aggregator of the payers for which none has been late.
+    pub fn is_primary(&self, step: &Step, member: AccountId) -> bool {
+        self.iter_candidates(step).next() == Some(member)
+    }
+
+    fn iter_candidates(&self, step: &Step) -> impl Iterator<Item = AccountId> {
+        self.iter_reachable(step, 0).filter(|&it| !self.get_penalty(step, it).has_resigned())
+    }
+
+    fn find_substitute(&self, step: &Step) -> Option<AccountId> {
+        let failure_count = self.iter_failures(step).count();
+        // Members that are high in the ranking get payers without having earned them.
+        let is_trusted = |member| {
+            failure_count == 0
+                || failure_count < MAX_FAILURE_COUNT && !self.is_ranked_high(step, member)
+        };
+        let active = self.active.iter(step.now_ms());
+        active.filter(|it| it.has_own_batch || is_trusted(it.member)).map(|it| it.member).find(
+            |&it| {
+                let penalty = self.get_penalty(step, it);
+                self.is_available(step, it) && !penalty.has_resigned() && !penalty.is_late()
+            },
+        )
+    }
+
+    /// Returns the next one in the ranking. Only the first few accept batches, so those are tried again.
+    fn find_fallback(&self, step: &Step) -> Option<AccountId> {
+        self.iter_candidates(step).take(EXPECTED_COUNT - 1).min_by_key(|&member| {
+            let penalty = self.get_penalty(step, member);
+            (penalty.is_late() && member != step.member).then_some(penalty.return_ms)
+        })
+    }
+
+    fn iter_failures(&self, step: &Step) -> impl Iterator<Item = &Failure> {
+        self.failures.iter().take_while(|it| step.now_ms() < it.time_ms + FAILURE_LIFETIME_MS)
+    }
+
+    /// Returns whether `member` has lately certified more payers than any other.
+    pub fn is_busiest(&self, step: &Step, member: AccountId) -> bool {
+        self.active.iter(step.now_ms()).next().is_some_and(|busiest| busiest.member == member)
+    }
+
+    /// Returns whether `member` has certified nothing lately, while most payers have needed a substitute.
+    pub fn is_on_probation(&self, step: &Step, member: AccountId) -> bool {
+        let busiest = self.active.iter(step.now_ms()).next();
+        !self.active.contains(step.now_ms(), member)
+            && busiest.is_some_and(|busiest| !self.is_ranked_high(step, busiest.member))
+    }
+
+    fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
+        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
     }
 
     /// Returns whether honest payers are likely to be using `member`, as their primary or for a slot.
@@ -182,7 +283,8 @@ impl Ranking {
     }
 
     pub fn is_likely_primary(&self, step: &Step, member: AccountId) -> bool {
-        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
+        self.is_ranked_high(step, member)
+            || self.active.contains(step.now_ms(), member)
             || member == self.select_aggregator(step)
     }
 
@@ -212,14 +314,23 @@ impl Ranking {
         &mut self.penalties[member.index()]
     }
 
-    pub fn mark_late(&mut self, step: &Step, member: AccountId) {
-        tracing::debug!(aggregator = member.0, "an aggregator is late");
+    /// Skips `member` until it certifies a bundle. A censor keeps doing that, and would get the payments that
+    /// have queued behind the late batch. So it is skipped for at least `censorship_ms`, which is 0 for any other.
+    pub fn mark_late(&mut self, step: &Step, member: AccountId, censorship_ms: u64) {
+        tracing::debug!(aggregator = member.0, censorship_ms, "an aggregator is late");
+        let (time_ms, is_primary) = (step.now_ms(), self.is_primary(step, member));
+        if censorship_ms > 0 || !is_primary && self.active.contains(time_ms, member) {
+            self.failures.truncate(MAX_FAILURE_COUNT - 1);
+            self.failures.push_front(Failure { time_ms, is_primary });
+        }
+        self.active.mark_late(member);
         // In an outage every aggregator is late.
         let has_recent_certificate =
             self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms;
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
         let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
+        penalty.return_ms = time_ms + censorship_ms;
     }
 
     /// Skips `member` until its own turn is over.
@@ -229,8 +340,7 @@ impl Ranking {
     }
 
     pub fn has_resigned(&self, step: &Step, member: AccountId) -> bool {
-        let penalty = self.get_penalty(step, member);
-        penalty.turn < penalty.resigned_until_turn
+        self.get_penalty(step, member).has_resigned()
     }
 
     /// Returns whether this member is the next aggregator, and so early in the ranking that a resignation covers its turn.
@@ -239,10 +349,23 @@ impl Ranking {
         self.iter_usable(step).nth(1) == Some(step.member) && covered.any(|it| it == step.member)
     }
 
-    /// Takes a certificate of `aggregator` as evidence that other payers are using it.
-    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
+    /// Takes a certificate of `aggregator` for new batches of `payers` as evidence that they are using it.
+    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId, payers: &AccountSet) {
+        let has_own_batch = payers.contains(step.member);
+        if step.membership.committee.contains(aggregator)
+            && (has_own_batch && aggregator != step.member
+                || payers.len() >= TICKING_PAYER_COUNT
+                || self.is_expected(step, aggregator))
+        {
+            self.active.add_certificate(step.now_ms(), aggregator, payers.len(), has_own_batch);
+        }
+        let censor_count = self.iter_failures(step).filter(|it| it.is_primary).count();
         let penalty = self.update_penalty(step, aggregator);
-        if penalty.is_late() && penalty.return_count < MAX_RETURN_COUNT {
+        if penalty.is_late()
+            && penalty.return_count < MAX_RETURN_COUNT
+            && step.now_ms() >= penalty.return_ms
+            && (has_own_batch || censor_count < MAX_CENSOR_COUNT)
+        {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
         }
@@ -280,8 +403,58 @@ mod tests {
         let resigned = ranking.select_aggregator(&step);
         ranking.mark_resigned(&step, resigned);
         step.now.unix_ms -= 1;
-        ranking.handle_certificate(&step, resigned);
+        ranking.handle_certificate(&step, resigned, &AccountSet::default());
         step.now.unix_ms += 1;
         assert_ne!(ranking.select_aggregator(&step), resigned);
+    }
+
+    /// Returns the members other than that of `step` in the order of their turns, starting with the current one.
+    fn start_turn(step: &mut Step, ranking: &Ranking) -> Vec<AccountId> {
+        ranking.order.iter().for_each(|&member| step.peers.set_connected(member, true));
+        let position = ranking.order.iter().position(|&member| member == step.member).unwrap();
+        step.now.unix_ms = step.tuning.rotation_ms * (position + 1) as u64;
+        ranking.iter_reachable(step, 0).filter(|&member| member != step.member).collect()
+    }
+
+    #[test]
+    fn late_payer_stays_with_its_substitute_when_the_primary_resigns() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        ranking.mark_late(&step, members[0], 0);
+        ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
+        ranking.mark_resigned(&step, members[0]);
+        assert_eq!(ranking.select_aggregator(&step), members[12]);
+    }
+
+    #[test]
+    fn payer_without_a_substitute_retries_the_expected_aggregators() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        for &expected in members[..EXPECTED_COUNT - 1].iter().cycle().take(20) {
+            assert_eq!(ranking.select_aggregator(&step), expected);
+            ranking.mark_late(&step, expected, 0);
+            step.now.monotonic_ms += 1;
+        }
+    }
+
+    #[test]
+    fn payer_follows_one_busier_member_of_the_ranking_and_then_the_one_that_serves_it() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        let (primary, busier, serving) = (members[0], &members[1..4], members[12]);
+        ranking.handle_certificate(&step, serving, &AccountSet::from_iter([step.member]));
+        for &member in busier {
+            ranking.handle_certificate(&step, member, &members.iter().copied().collect());
+        }
+        for expected in [primary, busier[0], serving] {
+            assert_eq!(ranking.select_aggregator(&step), expected);
+            ranking.mark_late(&step, expected, 0);
+        }
     }
 }

@@ -27,6 +27,11 @@ impl Chain {
             ChainMessage::Announce(heads) => {
                 handle_announcement(step, self, from, heads)?;
             }
+            ChainMessage::HeadQuery { index } => {
+                if index <= step.state().cut().get_index(step.member) {
+                    step.send(from, ChainMessage::Announce(vec![(step.member, index)]));
+                }
+            }
             ChainMessage::NameBlock { height } => handle_block_request(step, self, from, height),
             ChainMessage::HeightBoundQuery { nonce } => answer_bound_query(step, self, from, nonce),
             ChainMessage::HeightBound { nonce, height_ms } => {

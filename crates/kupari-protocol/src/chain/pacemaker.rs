@@ -30,7 +30,7 @@ use crate::message::Bundle;
 /// A bundle of this many payers means that another follows at the next tick.
 pub(crate) const TICKING_PAYER_COUNT: usize = 4;
 /// The aggregator of a bundle of this many payers has no time to spare.
-const BUSY_PAYER_COUNT: usize = 16;
+pub(crate) const BUSY_PAYER_COUNT: usize = 16;
 /// The backup slots of this many payers overload two-core machines.
 const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
@@ -60,6 +60,8 @@ pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
 /// Further apart, members share no cores. A slow aggregator alone would then wait for a wave, and its payers time out.
 const MAX_WAVE_DISTANCE_MS: u64 = 40;
+/// Without a round for this long, earlier ones no longer lengthen the timeouts.
+const ROUND_LIFETIME_MS: u64 = 5_000;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
 const ROUND_SLACK_MS: u64 = 25;
 
@@ -130,6 +132,7 @@ pub(crate) struct Pacemaker {
     /// The number of payers in the latest large bundles. It falls slowly.
     busy_payer_count: usize,
     serving_until_ms: u64,
+    round_expiry_ms: u64,
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
@@ -157,6 +160,7 @@ impl Pacemaker {
             busy_until_ms: 0,
             busy_payer_count: 0,
             serving_until_ms: 0,
+            round_expiry_ms: u64::MAX,
             wave: Wave::default(),
             is_overloaded: false,
             is_behind: false,
@@ -170,13 +174,25 @@ impl Pacemaker {
     /// An aggregator could lengthen its rounds, and with them the timeouts that are meant to catch it.
     /// So they count only as far as the member's own measurements or the previous aggregators confirm.
     pub fn get_round_ms(&self) -> u64 {
-        let local_ms = self.round_trips.quorum_ms
-            + 3 * self.commit.get_ms()
-            + ROUND_SLACK_MS
-            + self.get_sharing_ms();
         let confirmed_ms =
             self.aggregators.find_best_previous_ms().unwrap_or(2 * self.min_interval_ms);
-        self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
+        self.round.get_ms().min(self.get_local_round_ms().max(confirmed_ms * 3 / 2))
+    }
+
+    /// Returns the round that the member's own measurements explain.
+    fn get_local_round_ms(&self) -> u64 {
+        self.round_trips.quorum_ms
+            + 3 * self.commit.get_ms()
+            + ROUND_SLACK_MS
+            + self.get_sharing_ms()
+    }
+
+    /// Forgets old slow rounds, such as those of the network's start. A silent aggregator would never correct them.
+    pub fn expire_round(&mut self, now_ms: u64) {
+        if now_ms >= self.round_expiry_ms {
+            self.round_expiry_ms = now_ms + ROUND_LIFETIME_MS;
+            self.round.value_us = self.round.value_us.min(self.get_local_round_ms() * 1_000);
+        }
     }
 
     /// Returns how long members may wait for each other's work, because they are near enough to share cores.
@@ -218,6 +234,11 @@ impl Pacemaker {
 
     pub fn set_round_trips(&mut self, round_trips: RoundTrips) {
         self.round_trips = round_trips;
+    }
+
+    /// Returns whether the round trip to a quorum has little queueing delay. No f members can prevent that.
+    pub fn is_link_clear(&self) -> bool {
+        self.round_trips.quorum_ms <= self.round_trips.base_quorum_ms * 5 / 4 + ROUND_SLACK_MS
     }
 
     /// Returns the part of a round that distance explains.
@@ -285,6 +306,14 @@ impl Pacemaker {
         let path_ms = self.round_trips.quorum_ms + 2 * self.get_round_ms();
         (self.get_min_timeout_ms() * 3 / 4 + 3 * self.get_sharing_ms())
             .max(self.get_interval_ms() + path_ms)
+    }
+
+    /// Returns how long an aggregator may leave a late payer's window unanswered. In a wave it sends no answer.
+    pub fn get_answer_timeout_ms(&self, now_ms: u64) -> u64 {
+        match self.get_wave(now_ms) {
+            Some(_) => self.get_timeout_ms(),
+            None => self.get_silence_timeout_ms() * 2 / 3,
+        }
     }
 
     fn get_min_timeout_ms(&self) -> u64 {
@@ -374,6 +403,7 @@ impl Pacemaker {
 
     /// Notes a certified bundle of `payer_count` payers.
     pub fn handle_certificate(&mut self, now_ms: u64, payer_count: usize, is_primary: bool) {
+        self.round_expiry_ms = now_ms + ROUND_LIFETIME_MS;
         if payer_count >= TICKING_PAYER_COUNT {
             self.ticking_until_ms = now_ms + 3 * self.get_interval_ms();
         }
@@ -388,6 +418,13 @@ impl Pacemaker {
         if is_primary {
             self.wave.start_next(now_ms, payer_count, self.get_round_ms());
         }
+    }
+
+    /// Returns whether a bundle of `payer_count` payers is small beside those that are being certified.
+    pub fn is_minor_bundle(&self, now_ms: u64, payer_count: usize) -> bool {
+        now_ms < self.serving_until_ms
+            && self.get_wave(now_ms).is_none()
+            && 3 * payer_count < self.busy_payer_count
     }
 
     /// Returns whether an aggregator is likely to be bundling at every tick.

@@ -76,9 +76,9 @@ impl Inboxes {
         certificate_timeout_ms: u64,
     ) {
         let fetch_ms = step.now_ms() + certificate_timeout_ms;
-        self.early.insert_proof(step, (payer, index), proof, fetch_ms);
+        let due_ms = self.early.insert_proof(step, (payer, index), proof, fetch_ms);
         let idle = self.idle.filter(|_| index > step.state().cut().get_index(payer));
-        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
+        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(due_ms)));
     }
 
     pub fn handle_cut_change(&mut self, step: &Step, change: CutChange) {
@@ -117,6 +117,7 @@ impl Inboxes {
         step: &mut Step,
         fetch_queue: &mut FetchQueue,
         backfill: &mut Backfill,
+        is_link_clear: bool,
     ) {
         self.early.store_proofs(step);
         if step.state().needs_repeatable_totals() {
@@ -137,7 +138,7 @@ impl Inboxes {
         });
         self.inboxes.retain(|&payer, inbox| inbox.advance(step, backfill, payer));
         self.limit_memory();
-        let deadline_ms = self.early.advance(step, fetch_queue);
+        let deadline_ms = self.early.advance(step, fetch_queue, is_link_clear);
         self.idle = self.inboxes.is_empty().then_some((step.cut_version(), deadline_ms));
     }
 

@@ -45,7 +45,9 @@ fn batch_with_a_self_payment_is_invalid() {
         payer,
         &[(AccountId(2), 1), (payer, 1)],
     ));
-    assert!(Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone()).is_err());
+    assert!(
+        Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone(), true).is_err()
+    );
     let (mut endorser, bundle) =
         (crate::aggregation::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
     assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.into(), 0).is_err());

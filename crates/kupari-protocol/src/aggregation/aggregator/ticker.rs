@@ -41,6 +41,8 @@ pub(super) struct Ticker {
     reported_ms: BTreeMap<AccountId, u64>,
     /// When the ticks began to continue those of another aggregator, unless the interval has changed since.
     inherited_ms: Option<u64>,
+    /// Whether `tick_ms` follows from a wave, and so is void once the waves end.
+    is_wave_tick: bool,
 }
 
 impl Ticker {
@@ -87,9 +89,11 @@ impl Ticker {
             } else {
                 previous_ms + pacemaker.get_timeout_ms()
             });
+            self.is_wave_tick = true;
             return;
         }
-        if self.wave_deadline_ms.take().is_some() || self.tick_ms.is_none() {
+        if std::mem::take(&mut self.is_wave_tick) || self.tick_ms.is_none() {
+            self.wave_deadline_ms = None;
             // Payers that are leaving would take a new interval with them.
             if !self.is_bundling(now_ms) || !ranking.has_resigned(step, step.member) {
                 self.update_interval(now_ms, pacemaker);

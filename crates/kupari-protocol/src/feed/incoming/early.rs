@@ -23,6 +23,7 @@ use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
 use crate::feed::state::unmatched::MAX_UNMATCHED_BYTES;
+use crate::message::ChainMessage;
 use crate::message::Direction::Incoming;
 use crate::step::Step;
 
@@ -38,12 +39,17 @@ const MAX_TOTAL_STORED_BYTES: usize = 24 << 20;
 const MAX_STORED_BYTES_PER_PAYMENT: usize = 2 << 10;
 /// The least time before a member looks for the certificate of a payer that it has no link to.
 const MIN_POLL_DELAY_MS: u64 = 50;
+/// The payer is first queried after this fraction of the time until the fetch.
+const QUERY_DELAY_DIVISOR: u64 = 4;
 
 struct Entry {
     proof: RemittanceProof,
     memory_bytes: usize,
-    /// When the payer is asked for the certificate, if it has not arrived.
+    /// When the member looks for the certificate, if it has not arrived.
     fetch_ms: u64,
+    /// When the payer is next asked whether there is one, and the time from that query to the next.
+    query_ms: u64,
+    query_delay_ms: u64,
     received_ms: u64,
     encoded_bytes: usize,
 }
@@ -88,24 +94,36 @@ impl EarlyRemittances {
         self.unverified_bytes.add_accounts(account_count);
     }
 
+    /// Returns the entry's first deadline.
     pub fn insert_proof(
         &mut self,
         step: &Step,
         key: (AccountId, u64),
         proof: RemittanceProof,
         fetch_ms: u64,
-    ) {
+    ) -> u64 {
         let ((payer, index), now_ms) = (key, step.now_ms());
         let memory_bytes = estimate_memory_bytes(&proof);
         if index > step.state().cut().get_index(payer) + INDEX_WINDOW
             || proof.payment_count() > MAX_BATCH_PAYMENTS
         {
-            return;
+            return u64::MAX;
         }
         self.remove_entry(key);
         self.unstored_payers.insert(payer);
         let encoded_bytes = get_encoded_size(&proof);
-        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, encoded_bytes };
+        let query_delay_ms =
+            (fetch_ms.saturating_sub(now_ms) / QUERY_DELAY_DIVISOR).max(MIN_POLL_DELAY_MS);
+        let query_ms = now_ms + query_delay_ms;
+        let entry = Entry {
+            proof,
+            memory_bytes,
+            fetch_ms,
+            query_ms,
+            query_delay_ms: query_delay_ms / 2,
+            received_ms: now_ms,
+            encoded_bytes,
+        };
         self.entries.insert(key, entry);
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
@@ -117,6 +135,7 @@ impl EarlyRemittances {
         {
             self.remove_entry(key);
         }
+        query_ms.min(fetch_ms)
     }
 
     /// Passes the proofs of applied batches to `attach`, and keeps those whose batches a merge may have skipped.
@@ -172,8 +191,16 @@ impl EarlyRemittances {
     }
 
     /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
-    pub fn advance(&mut self, step: &mut Step, fetch_queue: &mut FetchQueue) -> u64 {
-        let mut deadline_ms = u64::MAX;
+    ///
+    /// An aggregator may hide a certificate from the payee. But mostly none exists yet, and all payees wait at once.
+    /// So they first query the payer, which costs much less than a request for a cut.
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        is_link_clear: bool,
+    ) -> u64 {
+        let (mut deadline_ms, mut queried_payer) = (u64::MAX, None);
         self.entries.retain(|&(payer, index), entry| {
             let is_stored = step.state().stored_remittances().contains_key(&(payer, index));
             if is_stored || step.state().find_lock(payer, index).is_some() {
@@ -191,7 +218,18 @@ impl EarlyRemittances {
             if entry.fetch_ms <= step.now_ms() {
                 entry.fetch_certificate(step, fetch_queue, payer, index);
             }
-            deadline_ms = deadline_ms.min(entry.fetch_ms).min(expires_at_ms);
+            if entry.query_ms <= step.now_ms() {
+                entry.query_ms = step.now_ms().saturating_add(entry.query_delay_ms);
+                entry.query_delay_ms =
+                    entry.query_delay_ms.saturating_add(entry.query_delay_ms / 2);
+                // On a congested link the bundle is probably on its way, and a cut would delay it.
+                if is_link_clear && !payer.is_light() && queried_payer != Some(payer) {
+                    step.send(payer, ChainMessage::HeadQuery { index });
+                }
+            }
+            // The payer's later batches wait for this one.
+            queried_payer = Some(payer);
+            deadline_ms = deadline_ms.min(entry.fetch_ms).min(entry.query_ms).min(expires_at_ms);
             true
         });
         step.wake_at(deadline_ms);
@@ -349,7 +387,7 @@ mod tests {
         );
 
         step.now.monotonic_ms += LIFETIME_MS;
-        assert_eq!(early.advance(&mut step, &mut FetchQueue::default()), u64::MAX);
+        assert_eq!(early.advance(&mut step, &mut FetchQueue::default(), true), u64::MAX);
         assert_eq!((early.entries.len(), early.memory_bytes), (0, 0));
     }
 }

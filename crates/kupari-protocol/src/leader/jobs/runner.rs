@@ -57,7 +57,7 @@ impl Leader {
             let step = &mut self.step;
             let result = match job {
                 Job::CatchUp(CatchUpJob::AnswerCutRequest(request)) => {
-                    let mut update = create_update(step, &self.chain, &request);
+                    let mut update = create_update(step, &self.chain, &self.aggregation, &request);
                     let topology = &self.aggregation.ranking.topology;
                     self.catch_up.cut_sync.prepare_answer(step, topology, peer, &mut update);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
