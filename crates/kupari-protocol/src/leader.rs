@@ -308,6 +308,9 @@ impl Leader {
         self.feed.row_fetcher.advance(step);
         self.feed.receipt_backup.advance(step, committed.state);
         self.feed.backfill.complete_forgotten_batches(step, committed.history)?;
+        let (verifier, batch_builder) =
+            (&mut self.chain.verifier, &mut self.payments.batch_builder);
+        self.feed.backfill.apply_returned_page(step, verifier, batch_builder);
         self.feed.backfill.advance(
             step,
             &mut self.payments.batch_builder,

@@ -20,6 +20,7 @@ pub(crate) mod receiver;
 pub(crate) mod record;
 mod refill;
 mod replay;
+pub(crate) mod returns;
 pub(crate) mod state;
 mod subscribers;
 pub(crate) mod uplink;
@@ -40,6 +41,7 @@ use self::payer::LightPayer;
 use self::receiver::Receiver;
 use self::record::LightNodeRecord;
 use self::refill::Refiller;
+use self::returns::ReturnServer;
 use self::uplink::Uplink;
 use crate::chain::Chain;
 use crate::chain::membership::follow_roster;
@@ -60,6 +62,7 @@ pub(crate) struct LightRoles {
     importer: ReceiptImporter,
     certificates: CertificateWatcher,
     refiller: Refiller,
+    returns: ReturnServer,
     next_view_request_ms: u64,
 }
 
@@ -136,6 +139,10 @@ impl LightRoles {
                 }
                 true
             }
+            LightMessage::ReturnQuery(query) => {
+                self.returns.handle_query(step, query);
+                true
+            }
             _ => false,
         };
         if !is_valid {
@@ -176,6 +183,7 @@ impl LightRoles {
         if step.state().recovery().is_some() {
             return Ok(());
         }
+        self.returns.advance(step, &self.uplink, committed)?;
         // A refusal for lack of funds waits for the receipts that a gateway has just announced.
         if !self.receiver.is_receiving(step) {
             batch_builder.fail_payments(step);

@@ -23,7 +23,7 @@ use crate::formats::limits::MessageLimits;
 pub use crate::formats::limits::{MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES};
 pub use crate::history::totals::Direction;
 pub use crate::light::message::{
-    ChainItem, LightMessage, MAX_UPLOAD_BYTES, Query, QueryReply, StoreRequest, Upload,
+    ChainItem, LightMessage, MAX_UPLOAD_BYTES, Query, QueryReply, ReturnQuery, StoreRequest, Upload,
 };
 pub use crate::payments::message::PaymentsMessage;
 pub use crate::payments::message::failures::*;

@@ -114,10 +114,13 @@ impl Simulation {
         let (client, view) = (&self.groups[member.index()].client, self.ledger.view());
         let is_intact = self.checker.is_intact(member);
         // A Byzantine payee can keep a rolled-back member from paying it, by never returning the ids.
+        // A scripted light account has no history, and returns none either.
         let is_withheld = |payment: &TrackedPayment| {
+            let payee = payment.request.payee;
+            let is_scripted = payee.is_light() && !self.light_nodes.clients.contains_key(&payee);
             !is_intact
                 && payment.is_awaiting_payee
-                && !self.checker.is_honest(payment.request.payee)
+                && (is_scripted || !self.checker.is_honest(payee))
         };
         let withheld_count = client.payments.iter().filter(|payment| is_withheld(payment)).count();
         let is_blocked = withheld_count >= self.config.tuning.max_queued_payments;

@@ -20,20 +20,22 @@ pub(crate) use self::pages::create_receipt_page;
 use std::collections::BTreeMap;
 use std::io;
 
+use bytes::Bytes;
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, AccountSet, Receipt};
+use kupari_types::{AccountId, AccountSet, CertificateVerifier, Receipt};
 
 use self::forgotten_batch::{keep_forgotten_head, query_seal};
 use self::late_details::deliver_late_details;
 use self::lost_payments::recover_from_backup;
 use self::pages::trim_page;
 use self::progress::Progress;
-use super::page_check::VerifiedPage;
+use super::page_check::{VerifiedPage, check_page_inline};
 use super::receipt_backup::RecoveredReceipts;
 use super::stalls::FeedStalls;
 use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
 use crate::history::{HistoryStore, catch_damage};
+use crate::light::returns::ReturnFetcher;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{FeedMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::payments::batch_builder::BatchBuilder;
@@ -90,6 +92,7 @@ pub(crate) struct Backfill {
     complete_sequences: BTreeMap<AccountId, u64>,
     next_seal_query_ms: u64,
     pub recovered_receipts: RecoveredReceipts,
+    returns: ReturnFetcher,
     /// What this node observed before it led.
     pub inherited_stalls: FeedStalls,
 }
@@ -191,8 +194,10 @@ impl Backfill {
         }
         self.find_lost_payments(step, batch_builder);
         for (&(_, payee), fetch) in self.fetches.iter().filter(|(key, _)| key.0 == Outgoing) {
+            // A light account may be offline for weeks, so its reconciliation ends the fetch.
             if recover_from_backup(step, &mut self.recovered_receipts, payee)
                 && step.state().get_uncovered_amount(Outgoing, payee) == 0
+                || payee.is_light() && step.state().get_reconciliation_index(payee).is_some()
             {
                 finish_outgoing(step, batch_builder, payee, 0..fetch.lost_until_sequence);
             }
@@ -236,7 +241,42 @@ impl Backfill {
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
             fetch.query_ms = step.schedule(timeout_ms);
             fetch.active_until_ms = step.schedule(active_ms);
-            step.send(peer, FeedMessage::ReceiptQuery(query));
+            match peer.is_light() {
+                true => self.returns.add_query(peer, from_sequence),
+                false => step.send(peer, FeedMessage::ReceiptQuery(query)),
+            }
+        }
+        self.returns.send_queries(step);
+    }
+
+    /// Takes what any member has forwarded as the answer of the light account `payee`.
+    pub fn handle_return(&mut self, step: &Step, payee: AccountId, ciphertext: &Bytes) {
+        if let Some(query) = self.fetches.get(&(Outgoing, payee)).and_then(|it| it.outstanding) {
+            self.returns.handle_ciphertext(step, payee, query, ciphertext);
+        }
+    }
+
+    /// Applies at most one page of a light payee, because its verification runs in the step.
+    pub fn apply_returned_page(
+        &mut self,
+        step: &mut Step,
+        verifier: &mut CertificateVerifier,
+        batch_builder: &mut BatchBuilder,
+    ) {
+        let Some((payee, mut page)) = self.returns.pop_page() else { return };
+        step.wake_at(0);
+        let (key, cut) = ((Outgoing, payee), step.state().cut());
+        page.next_sequence = page.next_sequence.min(cut.get_next_sequence(step.member));
+        page.receipts.retain(|receipt| {
+            [receipt.payer(), receipt.payee] == [step.member, payee]
+                && receipt.certified.header.index <= cut.get_index(step.member)
+        });
+        if let Some(fetch) = self.fetches.get_mut(&key)
+            && fetch.outstanding == Some(page.query)
+            && let Ok(page) = check_page_inline(page, verifier).map(VerifiedPage::into_page)
+            && fetch.apply_page(step, batch_builder, &mut self.recovered_receipts, payee, page)
+        {
+            self.fetches.remove(&key);
         }
     }
 
@@ -253,17 +293,14 @@ impl Backfill {
                 self.get_fetch(step, Outgoing, payee);
             }
         }
-        // The ledger sees only the sum of the withdrawals, and a light account may be offline for weeks.
+        for payee in step.state().list_uncovered_light(Outgoing) {
+            self.get_fetch(step, Outgoing, payee);
+        }
+        // The ledger sees only the sum of the withdrawals.
         let ledger = step.membership.config.ledger_payee();
-        let mut payees = step.state().list_uncovered_light(Outgoing);
-        payees.extend((step.state().get_uncovered_amount(Outgoing, ledger) > 0).then_some(ledger));
-        for payee in payees {
-            finish_outgoing(
-                step,
-                batch_builder,
-                payee,
-                0..step.state().cut().get_next_sequence(step.member),
-            );
+        if step.state().get_uncovered_amount(Outgoing, ledger) > 0 {
+            let end_sequence = step.state().cut().get_next_sequence(step.member);
+            finish_outgoing(step, batch_builder, ledger, 0..end_sequence);
         }
     }
 

@@ -61,12 +61,8 @@ impl PageChecker {
         peer: AccountId,
         page: ReceiptPage,
     ) -> Option<CheckedPage> {
-        let is_ordered = |left: &Receipt, right: &Receipt| {
-            let [left_index, right_index] = [left, right].map(|it| it.certified.header.index);
-            left_index <= right_index && left.get_sequences().end <= right.get_sequences().start
-        };
-        if !page.receipts.is_sorted_by(is_ordered) {
-            return Some(CheckedPage { peer, result: Err(InvalidData("malformed receipt page")) });
+        if let Err(invalid) = check_order(&page) {
+            return Some(CheckedPage { peer, result: Err(invalid) });
         }
         if page.receipts.iter().all(|receipt| verifier.is_known(&receipt.certified.certificate))
             && get_encoded_size(&page) <= MAX_INLINE_BYTES
@@ -121,6 +117,27 @@ impl VerifiedPage {
     pub fn into_page(self) -> ReceiptPage {
         self.0
     }
+}
+
+fn check_order(page: &ReceiptPage) -> Result<(), InvalidData> {
+    let is_ordered = |left: &Receipt, right: &Receipt| {
+        let [left_index, right_index] = [left, right].map(|it| it.certified.header.index);
+        left_index <= right_index && left.get_sequences().end <= right.get_sequences().start
+    };
+    page.receipts
+        .is_sorted_by(is_ordered)
+        .then_some(())
+        .ok_or(InvalidData("malformed receipt page"))
+}
+
+/// Verifies `page` on the calling thread, up to [`PAGE_PAIRING_LIMIT`] new certificates.
+pub(super) fn check_page_inline(
+    mut page: ReceiptPage,
+    verifier: &mut CertificateVerifier,
+) -> Result<VerifiedPage, InvalidData> {
+    check_order(&page)?;
+    limit_pairings(&mut page, verifier);
+    verify_page(page, verifier)
 }
 
 /// Ends `page` before the receipt that exceeds [`PAGE_PAIRING_LIMIT`] new certificates.

@@ -26,7 +26,12 @@ impl Leader {
                 let ranking = &self.aggregation.ranking;
                 self.gateway.handle_light_message(step, chain, ranking, from, message)
             }
-            None => self.gateway.handle_member_message(step, chain, from, message),
+            None => match message {
+                LightMessage::Return { payee, ciphertext, .. } if payee.is_light() => {
+                    self.feed.backfill.handle_return(step, payee, &ciphertext)
+                }
+                message => self.gateway.handle_member_message(step, chain, from, message),
+            },
         }
     }
 

@@ -13,7 +13,7 @@ use super::archive_router::ArchiveRouter;
 use super::late_details::LateDetails;
 use super::message::{
     EncryptedPage, LightMessage, MAX_PAGE_LENGTH, Query, QueryReply, QuerySubject, ReplyBody,
-    StoreRequest,
+    ReturnQuery, StoreRequest,
 };
 use super::receiver::Receiver;
 use super::subscribers::Subscribers;
@@ -148,6 +148,11 @@ impl Gateway {
             LightMessage::Store { request, archives } if request.payer == account => {
                 forward_store_request(step, &request, archives)
             }
+            LightMessage::Return { payer, payee, .. }
+                if payee == account && step.membership.registry.contains(payer) =>
+            {
+                step.send(payer, message)
+            }
             LightMessage::ShowCertificate(certified) => {
                 self.show_certificate(step, chain, certified)
             }
@@ -201,6 +206,16 @@ impl Gateway {
                 }
                 _ => self.archives.answer_query(step, from, query),
             },
+            LightMessage::ReturnQuery(query) if query.payer == from => {
+                for &(payee, from_sequence) in &query.payees {
+                    if self.subscribers.contains(payee)
+                        && step.state().cut().get_totals(from).get(payee) > 0
+                    {
+                        let query = ReturnQuery { payees: vec![(payee, from_sequence)], ..query };
+                        send_to_light_node(step, payee, LightMessage::ReturnQuery(query));
+                    }
+                }
+            }
             LightMessage::Reply(reply) if reply.source == from => match reply.body {
                 ReplyBody::Receipts(page) if reply.requester == step.member => {
                     self.late_details.handle_page(step, chain, from, &page);

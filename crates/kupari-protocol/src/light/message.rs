@@ -73,7 +73,28 @@ define_tagged_enum! {
         } = 208,
         /// Asks a gateway to show every member the certificate of a payment to the account.
         ShowCertificate(Box<CertifiedHeader>) = 209,
+        /// Goes from a member to all members, and from each payee's gateway to that payee.
+        ReturnQuery(ReturnQuery) = 210,
+        /// Answers a `ReturnQuery`, through the payee's gateway.
+        Return {
+            /// The member that has asked.
+            payer: AccountId,
+            /// The light account that answers.
+            payee: AccountId,
+            /// The query's nonce and a page of receipts, which only the two can create or read.
+            ciphertext: Bytes,
+        } = 211,
     }
+}
+
+/// A member's request for the receipts of its own payments to light accounts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReturnQuery {
+    pub(crate) payer: AccountId,
+    pub(crate) nonce: Digest,
+    /// Each payee, with the sequence number at which its page starts.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_PAGE_LENGTH>")]
+    pub(crate) payees: Vec<(AccountId, u64)>,
 }
 
 /// A light account's batch with its encrypted texts.
@@ -173,8 +194,8 @@ impl MessageLimits for LightMessage {
         let (name, class) = match self {
             Self::Archive(_) => ("light_archive", Repair),
             Self::Reply(QueryReply { body: ReplyBody::Stored(_), .. }) => ("light_ack", Control),
-            Self::Reply(_) => ("light_reply", Repair),
-            Self::Query(_) => ("light_query", Control),
+            Self::Reply(_) | Self::Return { .. } => ("light_reply", Repair),
+            Self::Query(_) | Self::ReturnQuery(_) => ("light_query", Control),
             _ => ("light_link", Control),
         };
         Traffic { name, class, lifetime_ms: LIFETIME_MS }
@@ -186,7 +207,9 @@ impl MessageLimits for LightMessage {
             Self::Archive(_) => (MAX_UPLOAD_BYTES, Paced),
             // Forwarded, or dropped unless asked for.
             Self::Reply(_) => (MAX_PEER_MESSAGE_BYTES, Linear),
+            Self::Return { .. } => (MAX_UPLOAD_BYTES, Linear),
             Self::Query(_) => (0, Paced),
+            Self::ReturnQuery(_) => (MAX_PAGE_LENGTH * size_of::<(AccountId, u64)>(), Linear),
             // Members ignore these from each other.
             _ => (0, Linear),
         };

@@ -18,7 +18,10 @@ use crate::step::cipher::Cipher;
 
 /// Iterates over the ciphers between each key of this account and each key of `counterparty`, latest first. The
 /// ledger has no key, and reads no withdrawal, so those use the account's own cipher.
-fn iter_pair_ciphers(step: &Step, counterparty: AccountId) -> impl Iterator<Item = Cipher> {
+pub(super) fn iter_pair_ciphers(
+    step: &Step,
+    counterparty: AccountId,
+) -> impl Iterator<Item = Cipher> {
     let keys = Vec::from_iter(step.membership.registry.iter_signing_keys(counterparty));
     let own_cipher = keys.is_empty().then(|| create_own_cipher(step));
     let list_secrets = |key: &PublicKey| step.gate.list_shared_secrets(key).into_iter().rev();
@@ -28,7 +31,7 @@ fn iter_pair_ciphers(step: &Step, counterparty: AccountId) -> impl Iterator<Item
     keys.into_iter().rev().flat_map(list_secrets).map(create_cipher).chain(own_cipher)
 }
 
-fn create_pair_cipher(step: &Step, counterparty: AccountId) -> Cipher {
+pub(super) fn create_pair_cipher(step: &Step, counterparty: AccountId) -> Cipher {
     iter_pair_ciphers(step, counterparty).next().expect("there is a key or the own cipher")
 }
 

@@ -1,8 +1,8 @@
 //! Light nodes with dishonest gateways, lost archives and copied memory.
 
-use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{FeedRequest, QueueRequest};
 use kupari_protocol::message::{AggregationMessage, LightMessage};
+use kupari_protocol::{MemberState, PeerMessage};
 use kupari_types::{AccountId, Head, Receipt};
 
 use super::{BYZANTINE, TIMEOUT_MS, create_config, start_network};
@@ -275,4 +275,65 @@ fn payments_are_prompt_while_a_rolled_back_member_abstains() -> Outcome {
         simulation.run_for(1_000)?;
     }
     simulation.check_light_accounts()
+}
+
+impl Simulation {
+    /// Wipes member 0, and waits until it has the head of its chain again.
+    fn wipe_first_member(&mut self) -> Outcome {
+        assert!(self.checker.permit_rollback(AccountId(0)));
+        self.replace_disk(0, DiskImage::default());
+        self.start_process(0)?;
+        self.wait_for("the recovery of the member", |simulation| {
+            simulation.get_first_state().is_some_and(MemberState::has_forgotten_ids)
+        })
+    }
+
+    fn get_first_state(&self) -> Option<&MemberState> {
+        Some(self.hosts[0].process.as_ref()?.node.get_committed_state())
+    }
+
+    /// Waits until member 0 has its ids back, or has reported that some are lost. Returns which.
+    fn wait_for_returned_ids(&mut self) -> Outcome<bool> {
+        self.wait_for("the payee's answer", |simulation| {
+            let state = simulation.get_first_state();
+            state.is_some_and(|it| !it.has_forgotten_ids() || !it.unrecovered().is_empty())
+        })?;
+        Ok(self.get_first_state().is_some_and(|state| state.unrecovered().is_empty()))
+    }
+}
+
+#[test]
+fn wiped_member_gets_its_ids_back_when_its_light_payee_returns() -> Outcome {
+    let mut simulation = start_light_nodes(create_config(4, 0), 1)?;
+    (0..120).try_for_each(|_| simulation.pay_and_wait(AccountId(0), FIRM).map(drop))?;
+    simulation.run_for(2_000)?;
+    simulation.crash_machine(PAYER, simulation.queue.now_ms() + 30_000);
+    simulation.wipe_first_member()?;
+    assert!(simulation.wait_for_returned_ids()?);
+    simulation.pay_and_wait(AccountId(0), FIRM).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the ids are lost")]
+fn wiped_member_keeps_the_ids_that_its_light_payee_has_not_fetched() {
+    let mut simulation = start_light_nodes(create_config(4, 0), 1).unwrap();
+    simulation.crash_machine(PAYER, simulation.queue.now_ms() + 30_000);
+    simulation.pay_and_wait(AccountId(0), FIRM).unwrap();
+    simulation.wipe_first_member().unwrap();
+    assert!(simulation.wait_for_returned_ids().unwrap(), "the ids are lost");
+}
+
+#[test]
+#[should_panic(expected = "the node needs its operator")]
+fn light_node_keeps_the_ids_of_a_certified_batch_that_no_archive_has() {
+    let mut simulation = start_light_nodes(create_config(4, 0), 1).unwrap();
+    simulation.pay_other_firm().unwrap();
+    simulation.limit_archives(0);
+    let index = simulation.add_light_payment(FIRM, OTHER_FIRM, 7);
+    simulation.submit_light_payment(PAYER, index);
+    simulation.wait_for_reader(PAYEE, |reader| reader.range_count == 1).unwrap();
+    simulation.replace_light_disk(PAYER, DiskImage::default());
+    simulation.run_for(60_000).unwrap();
+    let process = simulation.light_nodes.machines[PAYER].process.as_ref().unwrap();
+    assert!(!process.reader.needs_operator(), "the node needs its operator");
 }

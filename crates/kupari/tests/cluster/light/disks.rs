@@ -87,6 +87,18 @@ async fn restored_or_empty_disk_revives_no_revoked_token() {
 }
 
 #[tokio::test]
+async fn wiped_member_gets_its_ids_back_from_a_light_payee() {
+    let cluster = Cluster::start_with(&create_options(1)).await;
+    let (nodes, paid) = ([NodeId::new(1, 0)], cluster.pay("paid", 1, FIRM, 5).await);
+    cluster.wait_for_received_ids(FIRM, 1).await;
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart_and_wait(&nodes).await;
+    assert_eq!(cluster.pay("paid", 1, FIRM, 5).await.sequence, paid.sequence);
+    cluster.pay("new", 1, FIRM, 5).await;
+    assert_eq!(cluster.wait_for_received_ids(FIRM, 2).await, ["paid", "new"]);
+}
+
+#[tokio::test]
 async fn empty_disk_stays_suspended_without_archives_until_its_operator_retires_the_ids() {
     let cluster = Cluster::start_with(&create_options(1)).await;
     cluster.pay("lost", FIRM, 1, 5).await;
