@@ -142,6 +142,13 @@ check_guard missing-range $protocol/chain/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
 check_guard cursor-checksum $protocol/history/events.rs \
     '== cursor.entry_checksum' '!= 0'
+check_guard light-acks $protocol/light/payer.rs \
+    'self.acknowledgers.len() >= get_required_ack_count(&step.membership)' 'true'
+check_guard light-idle-session $protocol/light/payer.rs 'idle_ms < SESSION_IDLE_MS' 'true'
+check_guard light-suspension $protocol/light/own_chain.rs \
+    '!step.state().is_replayed_through(entry.head.header())' 'false'
+check_guard light-late-gateway $protocol/light/late_details.rs \
+    'now_ms - it.connected_ms() >= min_link_ms' 'false'
 
 if $is_quick; then
     echo "$checked_count guard patterns match, $stale_count do not"

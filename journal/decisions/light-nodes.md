@@ -30,8 +30,11 @@ Any gateway announces payments, because every member has every total. Only the a
 One run of `kupari bench --workload partners --rate 60 --duration 15s` had 4 members and 60 light nodes as processes, on loopback with 1 s blocks. It used a debug build, on a 32-core machine with a load above 300.
 The finality was 74 ms at the median and 221 ms at p99, and the checker found no violation. A light node had 34 MB resident, of which 4.3 MB was anonymous memory.
 
-## What is open
+## Waits that remain
 
-- The opening skip remains, because members endorse no payment above an uncertified skip. A receipt takes one round trip after its certificate.
-- Archives acknowledge nothing, so the submitting gateway can drop a batch's texts.
-- The rules have process tests, but the simulator runs no light node. Hibernation, a seal of a light node's pending batch and dishonest gateways are argued in the code, and not tested.
+- **The opening skip.** Members endorse no payment above an uncertified skip, and a seal may drop a skip. Without that round, two copies of a disk could sign two payment headers for one index, which is a double spend.
+  A session also ends after ten idle minutes, and the skip's nonce depends on the time, because a hibernated image may be resumed twice.
+- **The receipt's round trip.** A payee asks for a receipt after its gateway's notice. A push would save about one trip between the payee and the source, but every member would have to know each account's gateway,
+  and an unrequested page would cost its recipient a pairing. It was not built.
+
+[Another entry](light-archives.md) has the archives.
