@@ -44,6 +44,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Settlement: a checkpoint that proves itself](decisions/ledger.md)
 - [Light accounts on the ledger and in members](decisions/light-accounts-in-members.md)
 - [Light accounts on the ledger and in members](decisions/light-accounts-rules.md)
+- [Archives of light accounts](decisions/light-archives.md)
 - [Light nodes](decisions/light-nodes.md)
 - [A retry that paid twice, and answers that were too early](decisions/linearizability.md)
 - [Links in the simulator](decisions/link-model.md)

@@ -21,7 +21,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("failover", &[]),
     ("payer", &["aggregation", "feed", "failover"]),
     ("catch_up", &["aggregation", "feed"]),
-    ("light", &["aggregation", "feed"]),
+    ("light", &["aggregation", "access"]),
     ("clients", &["access", "catch_up", "light"]),
     ("migration", &["feed"]),
     ("watcher", &["feed"]),

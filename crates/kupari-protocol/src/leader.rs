@@ -308,15 +308,18 @@ impl Leader {
         self.feed.row_fetcher.advance(step);
         self.feed.receipt_backup.advance(step, committed.state);
         self.feed.backfill.complete_forgotten_batches(step, committed.history)?;
-        let (verifier, batch_builder) =
-            (&mut self.chain.verifier, &mut self.payments.batch_builder);
-        self.feed.backfill.apply_returned_page(step, verifier, batch_builder);
         self.feed.backfill.advance(
             step,
             &mut self.payments.batch_builder,
             self.aggregation.pacemaker.is_overloaded(),
         );
         failure_backup::advance(step, &mut self.payments.failure_backup, committed.state);
+        self.gateway.returns.advance(
+            step,
+            &mut self.chain.verifier,
+            &mut self.feed.backfill,
+            &mut self.payments.batch_builder,
+        );
         self.gateway.advance(step, committed)?;
         self.feed.statements.advance(step);
         self.feed.path_fetcher.advance(step);

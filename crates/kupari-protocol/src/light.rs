@@ -20,7 +20,7 @@ pub(crate) mod receiver;
 pub(crate) mod record;
 mod refill;
 mod replay;
-pub(crate) mod returns;
+mod returns;
 pub(crate) mod state;
 mod subscribers;
 pub(crate) mod uplink;

@@ -43,6 +43,13 @@ pub struct MemberState {
 }
 
 impl MemberState {
+    /// Returns whether `account` is known to be closing or closed, on any kind of node.
+    pub(crate) fn is_account_closed(&self, account: AccountId) -> bool {
+        let status = self.ledger().find_account(account).map(|it| it.status);
+        status.is_some_and(|it| it != kupari_types::ledger::AccountStatus::Active)
+            || self.closed_light_accounts().contains(&account)
+    }
+
     /// Returns the state before any record. It has the accounts up to the member's own, whichever later
     /// ones `membership` has, so that it is the same on each of the member's nodes.
     pub(crate) fn new(membership: &Membership, member: AccountId) -> Self {

@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::io;
 
-use kupari_types::ledger::AccountStatus;
 use kupari_types::text::normalize_text;
 
 use super::Actor;
@@ -89,10 +88,8 @@ impl<'a> Admission<'a> {
     /// repeat a forgotten one, which waits for a confirmation anyway.
     fn check_payee(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {
         let (state, payee) = (step.state(), request.payee);
-        let account = state.ledger().find_account(payee);
-        let is_closed = payee != step.membership.config.ledger_payee()
-            && account.is_some_and(|account| account.status != AccountStatus::Active)
-            || state.closed_light_accounts().contains(&payee);
+        let is_closed =
+            payee != step.membership.config.ledger_payee() && state.is_account_closed(payee);
         let is_refused = is_closed
             && !request.options.test_controls(|controls| controls.allows_closed_payee)
             && !self.actor.name.is_empty()

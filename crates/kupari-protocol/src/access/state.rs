@@ -41,6 +41,15 @@ pub(crate) struct TokenState {
     pub is_restored: bool,
 }
 
+/// The revocation of a token.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Revocation {
+    pub name: TokenName,
+    pub hash: TokenHash,
+    /// Whether the token is in a configuration file.
+    pub is_configured: bool,
+}
+
 impl TokenState {
     pub fn new(token: Token, first_queue_index: QueueIndex) -> Self {
         Self { token, first_queue_index, usage: BTreeMap::new(), is_restored: false }

@@ -12,12 +12,11 @@
 use super::Actor;
 use super::actions::require_new_approvals;
 use super::record::AccessRecord;
+use super::state::Revocation;
 use crate::api::{
     AccessError, AuditAction, Credential, Failure, MAX_TOKEN_COUNT, RequestError, Token, TokenHash,
     TokenList, TokenName, TokenPolicy,
 };
-use crate::light::record::LightNodeRecord;
-use crate::light::state::Revocation;
 use crate::message::FailedId;
 use crate::payments::record::PaymentsRecord;
 use crate::step::Step;
@@ -131,13 +130,14 @@ pub(crate) fn create_token(
     Ok(token)
 }
 
-/// The answer must wait until a quorum has the member's log of failed ids.
+/// Returns the new revocations. The answer must wait until a quorum has the member's log of failed ids.
 pub(crate) fn revoke_token(
     step: &mut Step,
     actor: &Actor,
     name: TokenName,
     configured_hash: Option<TokenHash>,
-) -> Result<(), RequestError> {
+) -> Result<Vec<Revocation>, RequestError> {
+    let mut revocations = Vec::new();
     let access = &step.state().access;
     let replicated = access.tokens.get(&name).map(|state| (state.token.hash, false));
     let configured = configured_hash.filter(|hash| !access.revoked_hashes.contains(hash));
@@ -146,12 +146,9 @@ pub(crate) fn revoke_token(
     for (hash, is_configured) in replicated.into_iter().chain(configured.map(|hash| (hash, true))) {
         step.record(PaymentsRecord::LogFailedId(compute_revocation(step, &hash)));
         record_revocation(step, actor, name.clone(), is_configured.then_some(hash));
-        if step.member.is_light() {
-            let revocation = Revocation { name: name.clone(), hash, is_configured };
-            step.record(LightNodeRecord::BeginRevocation(revocation));
-        }
+        revocations.push(Revocation { name: name.clone(), hash, is_configured });
     }
-    is_known.then_some(()).ok_or(RequestError::NotFound)
+    is_known.then_some(revocations).ok_or(RequestError::NotFound)
 }
 
 /// Applies a `revocation` that a light account's chain lists, unless this disk has it.
@@ -165,13 +162,6 @@ pub(crate) fn repeat_revocation(step: &mut Step, revocation: &Revocation) {
     if is_valid {
         step.record(PaymentsRecord::LogFailedId(compute_revocation(step, &hash)));
         record_revocation(step, &Actor::default(), name.clone(), is_configured.then_some(hash));
-    }
-}
-
-/// Revokes every token of a light account, because a batch that no archive has may list its revocation.
-pub(crate) fn revoke_all_tokens(step: &mut Step) {
-    for name in Vec::from_iter(step.state().access.tokens.keys().cloned()) {
-        revoke_token(step, &Actor::default(), name, None).expect("the token exists");
     }
 }
 

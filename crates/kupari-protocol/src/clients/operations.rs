@@ -12,6 +12,7 @@ use crate::api::{
     QueueRequest, Request, RequestError, Response,
 };
 use crate::history::IdState;
+use crate::light::failures::begin_revocations;
 use crate::payments::batch_builder::BatchBuilder;
 use crate::state::Committed;
 use crate::step::Step;
@@ -64,7 +65,8 @@ pub(super) fn execute_request(
                 .map_err(RequestError::from));
         }
         Operation::RevokeToken { name, configured_hash } => {
-            return Ok(revoke_token(step, actor, name, configured_hash).map(|()| Response::Done));
+            let revocations = revoke_token(step, actor, name, configured_hash);
+            return Ok(revocations.map(|it| begin_revocations(step, it)).map(|()| Response::Done));
         }
         Operation::LogDeposit { id, amount } => {
             actor.log_action(step, AuditAction::Deposit { id, amount });

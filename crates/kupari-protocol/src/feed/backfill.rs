@@ -20,7 +20,6 @@ pub(crate) use self::pages::create_receipt_page;
 use std::collections::BTreeMap;
 use std::io;
 
-use bytes::Bytes;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, AccountSet, CertificateVerifier, Receipt};
 
@@ -35,7 +34,6 @@ use super::stalls::FeedStalls;
 use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
 use crate::history::{HistoryStore, catch_damage};
-use crate::light::returns::ReturnFetcher;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{FeedMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::payments::batch_builder::BatchBuilder;
@@ -92,7 +90,8 @@ pub(crate) struct Backfill {
     complete_sequences: BTreeMap<AccountId, u64>,
     next_seal_query_ms: u64,
     pub recovered_receipts: RecoveredReceipts,
-    returns: ReturnFetcher,
+    /// By light payee, the `from_sequence` of a query that its gateway has yet to be sent.
+    pub unsent_light_queries: BTreeMap<AccountId, u64>,
     /// What this node observed before it led.
     pub inherited_stalls: FeedStalls,
 }
@@ -242,29 +241,26 @@ impl Backfill {
             fetch.query_ms = step.schedule(timeout_ms);
             fetch.active_until_ms = step.schedule(active_ms);
             match peer.is_light() {
-                true => self.returns.add_query(peer, from_sequence),
+                true => _ = self.unsent_light_queries.insert(peer, from_sequence),
                 false => step.send(peer, FeedMessage::ReceiptQuery(query)),
             }
         }
-        self.returns.send_queries(step);
     }
 
-    /// Takes what any member has forwarded as the answer of the light account `payee`.
-    pub fn handle_return(&mut self, step: &Step, payee: AccountId, ciphertext: &Bytes) {
-        if let Some(query) = self.fetches.get(&(Outgoing, payee)).and_then(|it| it.outstanding) {
-            self.returns.handle_ciphertext(step, payee, query, ciphertext);
-        }
+    /// Returns the outstanding query for the member's own payments to `payee`.
+    pub fn get_outgoing_query(&self, payee: AccountId) -> Option<ReceiptQuery> {
+        self.fetches.get(&(Outgoing, payee))?.outstanding
     }
 
-    /// Applies at most one page of a light payee, because its verification runs in the step.
-    pub fn apply_returned_page(
+    /// Verifies and applies a `page` that the light account `payee` has created.
+    pub fn apply_light_page(
         &mut self,
         step: &mut Step,
         verifier: &mut CertificateVerifier,
         batch_builder: &mut BatchBuilder,
+        payee: AccountId,
+        mut page: ReceiptPage,
     ) {
-        let Some((payee, mut page)) = self.returns.pop_page() else { return };
-        step.wake_at(0);
         let (key, cut) = ((Outgoing, payee), step.state().cut());
         page.next_sequence = page.next_sequence.min(cut.get_next_sequence(step.member));
         page.receipts.retain(|receipt| {

@@ -28,7 +28,8 @@ impl Leader {
             }
             None => match message {
                 LightMessage::Return { payee, ciphertext, .. } if payee.is_light() => {
-                    self.feed.backfill.handle_return(step, payee, &ciphertext)
+                    let backfill = &self.feed.backfill;
+                    self.gateway.returns.handle_ciphertext(step, backfill, payee, &ciphertext)
                 }
                 message => self.gateway.handle_member_message(step, chain, from, message),
             },

@@ -17,7 +17,9 @@ use std::io;
 
 use super::record::LightNodeRecord;
 use super::state::ListedFailure;
-use crate::access::tokens::repeat_revocation;
+use crate::access::Actor;
+use crate::access::state::Revocation;
+use crate::access::tokens::{repeat_revocation, revoke_token};
 use crate::api::Failure;
 use crate::history::{HistoryBody, HistoryRecord, HistoryStore, IdState};
 use crate::payments::failures::decide_failure;
@@ -49,6 +51,21 @@ pub(super) fn resolve_cancellations(
         step.record(LightNodeRecord::EndCancellation(id));
     }
     Ok(())
+}
+
+/// Has the next header list `revocations`, if the account is a light one.
+pub(crate) fn begin_revocations(step: &mut Step, revocations: Vec<Revocation>) {
+    if step.member.is_light() {
+        revocations.into_iter().for_each(|it| step.record(LightNodeRecord::BeginRevocation(it)));
+    }
+}
+
+/// Revokes every replicated token, because a batch that no archive has may list its revocation.
+pub(super) fn revoke_all_tokens(step: &mut Step) {
+    for name in Vec::from_iter(step.state().access.tokens.keys().cloned()) {
+        let revocations = revoke_token(step, &Actor::default(), name, None);
+        begin_revocations(step, revocations.expect("the token exists"));
+    }
 }
 
 /// Returns the failures for the next header.

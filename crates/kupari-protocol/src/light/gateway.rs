@@ -16,6 +16,7 @@ use super::message::{
     ReturnQuery, StoreRequest,
 };
 use super::receiver::Receiver;
+use super::returns::ReturnFetcher;
 use super::subscribers::Subscribers;
 use super::upload::encrypt_receipts;
 use crate::Effect;
@@ -60,6 +61,7 @@ pub(crate) struct Gateway {
     receiver: Receiver,
     late_details: LateDetails,
     pub archives: ArchiveRouter,
+    pub returns: ReturnFetcher,
     next_show_ms: u64,
 }
 
@@ -81,6 +83,7 @@ impl Gateway {
             receiver: Receiver::new(step),
             late_details: LateDetails::default(),
             archives: ArchiveRouter::default(),
+            returns: ReturnFetcher::default(),
             next_show_ms: 0,
         }
     }

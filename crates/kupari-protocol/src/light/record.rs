@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kupari_types::{AccountId, CertifiedHeader, Digest};
 
-use super::state::{Anchor, ListedFailure, Revocation};
+use super::state::{Anchor, ListedFailure};
+use crate::access::state::Revocation;
 use crate::formats::define_tagged_enum;
 use crate::state::MemberState;
 

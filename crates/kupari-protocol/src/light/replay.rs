@@ -14,14 +14,13 @@ use std::sync::Arc;
 use kupari_types::encoding::encode;
 use kupari_types::{AccountId, Head, Receipt};
 
-use super::failures::finish_listed_failures;
+use super::failures::{finish_listed_failures, revoke_all_tokens};
 use super::homes::{HOME_COUNT, list_sources};
 use super::message::{ChainItem, LightMessage, Query, QuerySubject, Upload};
 use super::record::LightNodeRecord;
 use super::state::{Anchor, ListedFailure};
 use super::uplink::Uplink;
 use super::upload::decrypt_receipts;
-use crate::access::tokens::revoke_all_tokens;
 use crate::api::{Failure, MissingRange};
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;

@@ -9,15 +9,17 @@ use std::io;
 
 use bytes::Bytes;
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, Digest, RateLimit};
+use kupari_types::{AccountId, CertificateVerifier, Digest, RateLimit};
 
 use super::message::{LightMessage, MAX_PAGE_LENGTH, MAX_UPLOAD_BYTES, ReturnQuery};
 use super::uplink::Uplink;
 use super::upload::{create_nonce, create_pair_cipher, iter_pair_ciphers};
+use crate::feed::backfill::Backfill;
 use crate::history::catch_damage;
 use crate::history::query::read_receipts;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::{ReceiptPage, ReceiptQuery};
+use crate::payments::batch_builder::BatchBuilder;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -32,46 +34,49 @@ const MAX_PAGE_BYTES: usize = MAX_UPLOAD_BYTES - (4 << 10);
 #[derive(Default)]
 pub(crate) struct ReturnFetcher {
     nonce: Option<Digest>,
-    /// By payee, the `from_sequence` of a query that waits for the next broadcast.
-    unsent: BTreeMap<AccountId, u64>,
     next_broadcast_ms: u64,
     /// By payee, an authentic page whose receipts are not verified yet.
     pages: BTreeMap<AccountId, ReceiptPage>,
 }
 
 impl ReturnFetcher {
-    pub fn add_query(&mut self, payee: AccountId, from_sequence: u64) {
-        self.unsent.insert(payee, from_sequence);
-    }
-
-    pub fn send_queries(&mut self, step: &mut Step) {
-        if self.unsent.is_empty() || !step.poll_deadline(self.next_broadcast_ms) {
-            return;
-        }
-        self.next_broadcast_ms = step.schedule(BROADCAST_INTERVAL_MS);
-        let (payer, nonce) = (step.member, *self.nonce.get_or_insert_with(|| create_nonce(step)));
-        let payees = std::iter::from_fn(|| self.unsent.pop_first()).take(MAX_PAGE_LENGTH).collect();
-        step.broadcast(LightMessage::ReturnQuery(ReturnQuery { payer, nonce, payees }));
-    }
-
-    /// Keeps the page in `ciphertext`, if `payee` has created it for the `outstanding` query.
+    /// Keeps the page in `ciphertext`, if `payee` has created it for the outstanding query.
     pub fn handle_ciphertext(
         &mut self,
         step: &Step,
+        backfill: &Backfill,
         payee: AccountId,
-        outstanding: ReceiptQuery,
         ciphertext: &Bytes,
     ) {
-        let answer = iter_pair_ciphers(step, payee).find_map(|it| it.decrypt_value(ciphertext));
-        if let Some::<(Digest, ReceiptPage)>((nonce, page)) = answer
-            && (Some(nonce), page.query) == (self.nonce, outstanding)
+        if let Some(query) = backfill.get_outgoing_query(payee)
+            && let Some::<(Digest, ReceiptPage)>((nonce, page)) =
+                iter_pair_ciphers(step, payee).find_map(|it| it.decrypt_value(ciphertext))
+            && (Some(nonce), page.query) == (self.nonce, query)
         {
             self.pages.insert(payee, page);
         }
     }
 
-    pub fn pop_page(&mut self) -> Option<(AccountId, ReceiptPage)> {
-        self.pages.pop_first()
+    /// Applies at most one page, because its verification runs in the step.
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        verifier: &mut CertificateVerifier,
+        backfill: &mut Backfill,
+        batch_builder: &mut BatchBuilder,
+    ) {
+        if let Some((payee, page)) = self.pages.pop_first() {
+            backfill.apply_light_page(step, verifier, batch_builder, payee, page);
+            step.wake_at(0);
+        }
+        let unsent = &mut backfill.unsent_light_queries;
+        if !unsent.is_empty() && step.poll_deadline(self.next_broadcast_ms) {
+            self.next_broadcast_ms = step.schedule(BROADCAST_INTERVAL_MS);
+            let nonce = *self.nonce.get_or_insert_with(|| create_nonce(step));
+            let payees = std::iter::from_fn(|| unsent.pop_first()).take(MAX_PAGE_LENGTH).collect();
+            let query = ReturnQuery { payer: step.member, nonce, payees };
+            step.broadcast(LightMessage::ReturnQuery(query));
+        }
     }
 }
 

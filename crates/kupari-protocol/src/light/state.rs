@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{AccountId, CertifiedHeader, Digest, Header, HeaderBody};
 
-use crate::api::{Failure, TokenHash, TokenName};
+use crate::access::state::Revocation;
+use crate::api::Failure;
 use crate::formats::Section;
 use crate::history::AcceptedPayment;
 use crate::state::{MemberState, Stage};
@@ -17,15 +18,6 @@ pub(crate) enum ListedFailure {
     Payment(Box<AcceptedPayment>, Failure),
     UnusedId(String),
     Revocation(Revocation),
-}
-
-/// The revocation of a token, which has taken effect on the disk that lists it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Revocation {
-    pub name: TokenName,
-    pub hash: TokenHash,
-    /// Whether the token is in a configuration file.
-    pub is_configured: bool,
 }
 
 /// The last header of the account's chain whose payments and failures the history has. Skips and seals have none.
