@@ -13,6 +13,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Archiving the history](decisions/archiving.md)
 - [The devnet and the benchmark](decisions/benchmark.md)
 - [Building the handover](decisions/building-the-handover.md)
+- [Busy machines, the margin and the interval of a pipelined network](decisions/busy-machines.md)
 - [Checkpoints that span several blocks](decisions/checkpoint-uploads.md)
 - [The clock by which payments become due and expire](decisions/clocks.md)
 - [Followers, totals and commits with cold caches](decisions/cold-caches.md)
