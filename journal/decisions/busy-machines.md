@@ -51,3 +51,31 @@ the median and less in the tail. What matters is that a stall of the aggregator 
 
 One burst at a fixed 160 ms with three groups had a p99 of 544 ms. The defaults gave 1,521 ms, and 1,065 ms without resignations. So the interval now follows the bundle's size, in one step,
 because each change costs the payers their phase.
+
+## With the changes
+
+The same cluster, an hour later. These builds still had two bugs, which the trace found. Rows counted at their size in memory and repeated batches counted again, so after some handovers
+the interval stayed at 160 ms for a whole turn. And new leaders learned of resignations late, and then used another aggregator than the rest for a turn.
+The fixes were checked only by replaying the traced bundles, whose sizes stay below 29 KB outside bursts, and in the simulator.
+
+| Run | p50 | p99 | Median 10 s window's p99 | Remark |
+|---|---|---|---|---|
+| Before, 60 s | 261 | 654 | 503 | |
+| Three variants alternating, 150 s | 250 | 435 | 406 | |
+| Its slices with the defaults | 250 | 405 | | The median p99 of a bundle was 375 ms. |
+| Its slices in which busy members still relay | 253 | 454 | | 402 ms |
+| Its slices at 80 ms | 246 | 448 | | 366 ms |
+| A limit of 48% for all roles, at 100 and 80 ms, 130 s | 250 | 703 | 516 | The busiest payee and the eighth payer lost 40 to 100% of their machines' time, and one of them aggregated for 3 s. |
+| Bursts, 60 s | 326 | 1,477 | | The three bursts had 878, 668 and 1,772 ms, and no resignation. |
+| Far and thin, 45 s | 376 | 667 | 611 | With a limit of 48%, and 22.5 Mbit/s per machine and pair of seven subsites |
+| One aggregator killed, 35 s | 269 | 498 | | Its window had 529 ms. |
+
+The interval stays at 100 ms. At 80 ms the median gains 5 to 20 ms, but every machine does a fifth more work, and the tail is the machines that have no time for it.
+The limit for declining is 40%, because three of the remaining resignations came from the machines of the busiest payers and payees. The one for relays is 48%, to include those machines always.
+
+## What is left
+
+- **Members on starved machines.** In the run of 150 s, 21% of the payments had a payer or payee whose machine lost over 20% of its time, and they were 71% of those above 400 ms.
+  The others had 244 / 361 ms at an interval of 100 ms. One such machine under the busiest payee decides a run.
+- **The busiest members in a burst.** The rounds now stay at 130 to 165 ms. The tail is the payer and the payee that each handle 10,000 payments/s on a shared two-core machine.
+- **The median** is three one-way trips (107 ms on average), half an interval, the margin (20 ms), and about 65 ms of syncs, signatures, relaying and HTTP. 200 ms needs an interval of about 40 ms.

@@ -13,7 +13,9 @@ use crate::message::AggregationMessage;
 use crate::step::Step;
 
 /// Aggregating takes about a fifth of a two-core machine, in bursts. Machines with less idle time than this fell behind.
-const MIN_IDLE_PERCENT: u8 = 35;
+const MIN_AGGREGATOR_IDLE_PERCENT: u8 = 40;
+/// This is higher, to include the machines of the busiest payers and payees. An aggregator compares the reports.
+const MIN_RELAY_IDLE_PERCENT: u8 = 48;
 const REPORT_LIFETIME_MS: u64 = 10_000;
 /// The least time between reports to the same aggregator.
 const REPORT_INTERVAL_MS: u64 = REPORT_LIFETIME_MS / 2;
@@ -29,12 +31,12 @@ pub(super) struct BusyReporter {
 
 impl BusyReporter {
     pub fn handle_idle_cpu(&mut self, step: &mut Step, ranking: &Ranking, idle_percent: u8) {
-        if idle_percent >= MIN_IDLE_PERCENT {
+        if idle_percent >= MIN_RELAY_IDLE_PERCENT {
             return;
         }
-        if ranking.may_decline_turn(step) {
+        if idle_percent < MIN_AGGREGATOR_IDLE_PERCENT && ranking.may_decline_turn(step) {
             tracing::debug!(idle_percent, "declining the next turn as aggregator");
-            step.broadcast(AggregationMessage::Resign);
+            ranking.resign_turn(step);
         }
         self.next_report_ms.retain(|_, next_ms| step.now_ms() < *next_ms);
         for aggregator in Vec::from_iter(ranking.iter_usable(step).take(2)) {

@@ -153,7 +153,9 @@ impl Aggregation {
                     return Ok(outcome.map(AggregationEvent::Certified));
                 }
             }
-            AggregationMessage::Resign => self.ranking.mark_resigned(step, from),
+            AggregationMessage::Resign { until_turn } => {
+                self.ranking.mark_resigned(step, from, until_turn)
+            }
             AggregationMessage::Busy { idle_percent } => {
                 self.ranking.topology.busy_reports.handle_report(step.now_ms(), from, idle_percent)
             }
@@ -278,7 +280,7 @@ impl Aggregation {
                 && self.ranking.is_primary(step, aggregator)
                 && self.pacemaker.is_outpaced(step.now_ms())
             {
-                step.broadcast(AggregationMessage::Resign);
+                self.ranking.resign_turn(step);
             }
             self.pacemaker.handle_certificate(
                 step.now_ms(),

@@ -41,6 +41,7 @@ use kupari_types::{AccountId, AccountSet, Digest, Domain, Membership};
 use self::active::ActiveAggregators;
 use crate::aggregation::topology::Topology;
 use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS, TICKING_PAYER_COUNT};
+use crate::message::AggregationMessage;
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
@@ -52,8 +53,10 @@ const MAX_FAILURE_COUNT: usize = 4;
 /// After this many recent failures of a censoring primary, the same holds for a return.
 const MAX_CENSOR_COUNT: usize = 2;
 const FAILURE_LIFETIME_MS: u64 = 20_000;
-/// A member that resigns may be standing in for the few before it.
-const RESIGNED_TURN_COUNT: u64 = 4;
+/// A member that resigns may be standing in for up to this many before it.
+const MAX_RESIGNED_TURN_COUNT: u64 = 16;
+/// A member declines its turn only behind at most this many others that take turns.
+const MAX_DECLINING_POSITION: usize = 2;
 /// Collectors' clocks differ and certificates overtake each other, by less than this.
 const MAX_TIME_REORDERING_MS: u64 = 300;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
@@ -333,20 +336,43 @@ impl Ranking {
         penalty.return_ms = time_ms + censorship_ms;
     }
 
-    /// Skips `member` until its own turn is over.
-    pub fn mark_resigned(&mut self, step: &Step, member: AccountId) {
+    /// Iterates over the members whose turns precede this member's, from the current turn on.
+    fn iter_predecessors(&self, step: &Step) -> impl Iterator<Item = AccountId> {
+        let position = (self.get_turn(step) % self.order.len() as u64) as usize;
+        let members = self.order[position..].iter().chain(&self.order[..position]);
+        members.copied().take_while(|&member| member != step.member)
+    }
+
+    /// Gives up this member's turn, and those in which it would stand in for others.
+    pub fn resign_turn(&self, step: &mut Step) {
+        let turn_count =
+            (self.iter_predecessors(step).count() as u64 + 1).min(MAX_RESIGNED_TURN_COUNT);
+        let until_turn = self.get_turn(step) + turn_count;
+        step.broadcast(AggregationMessage::Resign { until_turn });
+    }
+
+    /// Skips `member` before `until_turn`. All members agree on that turn, whenever they learn of it.
+    pub fn mark_resigned(&mut self, step: &Step, member: AccountId, until_turn: u64) {
         let penalty = self.update_penalty(step, member);
-        penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
+        penalty.resigned_until_turn = until_turn.min(penalty.turn + MAX_RESIGNED_TURN_COUNT + 1);
     }
 
-    pub fn has_resigned(&self, step: &Step, member: AccountId) -> bool {
-        self.get_penalty(step, member).has_resigned()
+    /// Returns the turn at which this member's resignation ends, if it has resigned.
+    pub fn find_own_resignation(&self, step: &Step) -> Option<u64> {
+        let penalty = self.get_penalty(step, step.member);
+        penalty.has_resigned().then_some(penalty.resigned_until_turn)
     }
 
-    /// Returns whether this member is the next aggregator, and so early in the ranking that a resignation covers its turn.
+    /// Returns whether this member is the next aggregator, or may become one as soon as it reports good links again.
+    /// If the members before it have declined too, every machine may be as busy.
     pub fn may_decline_turn(&self, step: &Step) -> bool {
-        let mut covered = self.iter_reachable(step, 0).take(RESIGNED_TURN_COUNT as usize - 1);
-        self.iter_usable(step).nth(1) == Some(step.member) && covered.any(|it| it == step.member)
+        let earlier =
+            self.iter_predecessors(step).filter(|&member| self.is_available(step, member));
+        let earlier = Vec::from_iter(earlier.take(MAX_DECLINING_POSITION + 1));
+        let usable_count = self.iter_usable(step).take_while(|it| earlier.contains(it)).count();
+        earlier.len() <= MAX_DECLINING_POSITION
+            && self.find_own_resignation(step).is_none()
+            && (usable_count == 1 || usable_count == 0 && !self.topology.takes_turns(step.member))
     }
 
     /// Takes a certificate of `aggregator` for new batches of `payers` as evidence that they are using it.
@@ -394,6 +420,37 @@ mod tests {
     }
 
     #[test]
+    fn resignation_ends_at_its_turn_however_late_it_arrives() {
+        let network = TestNetwork::new(7, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        step.now.unix_ms = 100 * step.tuning.rotation_ms;
+        for (until_turn, expected) in [(100, None), (101, Some(101)), (u64::MAX, Some(117))] {
+            ranking.mark_resigned(&step, step.member, until_turn);
+            assert_eq!(ranking.find_own_resignation(&step), expected);
+        }
+    }
+
+    #[test]
+    fn member_declines_through_its_own_turn_however_many_it_would_stand_in_for() {
+        let network = TestNetwork::new(13, 0);
+        let (mut step, ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let position = ranking.order.iter().position(|&it| it == step.member).unwrap();
+        let turn = 130 + position as u64 - 6;
+        step.now.unix_ms = turn * step.tuning.rotation_ms;
+        let predecessors = Vec::from_iter(ranking.iter_predecessors(&step));
+        for (reachable_count, expected) in [(0, false), (1, true), (2, false)] {
+            predecessors[..reachable_count]
+                .iter()
+                .for_each(|&it| step.peers.set_connected(it, true));
+            assert_eq!(ranking.may_decline_turn(&step), expected, "{reachable_count}");
+        }
+        ranking.resign_turn(&mut step);
+        assert_eq!(step.loopback, [AggregationMessage::Resign { until_turn: turn + 7 }.into()]);
+    }
+
+    #[test]
     fn resignation_survives_a_turn_that_goes_back_by_one() {
         let network = TestNetwork::new(7, 0);
         let (mut step, mut ranking) =
@@ -401,7 +458,7 @@ mod tests {
         network.membership.registry.accounts().for_each(|it| step.peers.set_connected(it, true));
         step.now.unix_ms = 100 * step.tuning.rotation_ms;
         let resigned = ranking.select_aggregator(&step);
-        ranking.mark_resigned(&step, resigned);
+        ranking.mark_resigned(&step, resigned, 101);
         step.now.unix_ms -= 1;
         ranking.handle_certificate(&step, resigned, &AccountSet::default());
         step.now.unix_ms += 1;
@@ -424,7 +481,7 @@ mod tests {
         let members = start_turn(&mut step, &ranking);
         ranking.mark_late(&step, members[0], 0);
         ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
-        ranking.mark_resigned(&step, members[0]);
+        ranking.mark_resigned(&step, members[0], u64::MAX);
         assert_eq!(ranking.select_aggregator(&step), members[12]);
     }
 

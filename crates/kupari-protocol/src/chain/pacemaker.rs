@@ -39,8 +39,9 @@ const DISTANT_INTERVAL_MS: u64 = 100;
 /// The interval is then longer by `HEAVY_INTERVAL_PERCENT`, which saves headers and so packets.
 const HEAVY_PAYLOAD_BYTES: usize = 33_000;
 const HEAVY_INTERVAL_PERCENT: u64 = 160;
-/// A header in a bundle's compact form.
+/// The typical sizes in a bundle's compact form.
 const COMPACT_HEADER_BYTES: usize = 104;
+const COMPACT_ROW_BYTES: usize = 4;
 /// The least interval and timeout while many members' links are congested. A round then often waits for a
 /// retransmission, and retries would add to the load.
 const CONGESTED_INTERVAL_MS: u64 = 400;
@@ -211,8 +212,10 @@ impl Pacemaker {
 
     /// Takes a bundle that this member has just sent as the aggregator, or a certified one of another.
     pub fn handle_bundle(&mut self, bundle: &Bundle) {
-        let row_bytes = bundle.batches.iter().map(|batch| batch.payments().byte_count());
-        self.add_payload(COMPACT_HEADER_BYTES * bundle.batches.len() + row_bytes.sum::<usize>());
+        // After a stall or a handover, a payer has several batches in one bundle. That load does not last.
+        let latest = bundle.iter_chains().filter_map(<[_]>::last);
+        let get_bytes = |row_count| COMPACT_HEADER_BYTES + COMPACT_ROW_BYTES * row_count;
+        self.add_payload(latest.map(|batch| get_bytes(batch.payments().iter().len())).sum());
     }
 
     fn add_payload(&mut self, byte_count: usize) {
@@ -507,6 +510,18 @@ mod tests {
                 pacemaker.get_interval_ms()
             );
         }
+    }
+
+    #[test]
+    fn several_batches_of_each_payer_do_not_make_bundles_large() {
+        let network = kupari_types::testing::TestNetwork::new(4, 10_000);
+        let (mut cut, payer) = (kupari_types::Cut::new(&network.membership), AccountId(1));
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 4);
+        let payments: [&[_]; 3] =
+            [&[], &[(AccountId(2), 1)], &[(AccountId(2), 1), (AccountId(3), 1)]];
+        let batches = payments.map(|payments| network.pay(&mut cut, payer, payments).into());
+        pacemaker.handle_bundle(&Bundle { batches: batches.into() });
+        assert_eq!(pacemaker.payload_bytes[0], COMPACT_HEADER_BYTES + 2 * COMPACT_ROW_BYTES);
     }
 
     #[test]

@@ -95,7 +95,7 @@ impl Ticker {
         if std::mem::take(&mut self.is_wave_tick) || self.tick_ms.is_none() {
             self.wave_deadline_ms = None;
             // Payers that are leaving would take a new interval with them.
-            if !self.is_bundling(now_ms) || !ranking.has_resigned(step, step.member) {
+            if !self.is_bundling(now_ms) || ranking.find_own_resignation(step).is_none() {
                 self.update_interval(now_ms, pacemaker);
             }
             self.tick_ms = Some(self.find_tick_ms(step, pacemaker, ranking));
