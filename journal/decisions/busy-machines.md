@@ -73,6 +73,9 @@ The fixes were checked only by replaying the traced bundles, whose sizes stay be
 The interval stays at 100 ms. At 80 ms the median gains 5 to 20 ms, but every machine does a fifth more work, and the tail is the machines that have no time for it.
 The limit for declining is 40%, because three of the remaining resignations came from the machines of the busiest payers and payees. The one for relays is 48%, to include those machines always.
 
+In the simulator, with both fixes and 300 members, single runs of 10 to 14 s gave 219 / 297 ms on three equal sites, 245 / 389 with a burst, 244 / 398 on five unequal sites, and 241 / 652 with crashing aggregators.
+The second with a handover had 75 MB of log, against 73 in the others.
+
 ## What is left
 
 - **Members on starved machines.** In the run of 150 s, 21% of the payments had a payer or payee whose machine lost over 20% of its time, and they were 71% of those above 400 ms.
