@@ -9,9 +9,14 @@ const MAX_CALL_COUNT: usize = 1_024;
 /// Like [`join_all`], but runs at most [`MAX_CALL_COUNT`] of `calls` at a time.
 pub(crate) async fn join_bounded<F: Future>(calls: impl Iterator<Item = F>) -> Vec<F::Output> {
     let permits = &Semaphore::new(MAX_CALL_COUNT);
-    let run_call = async |call: F| {
+    let run_call = async |(index, call): (usize, F)| {
         let _permit = permits.acquire().await;
-        call.await
+        (index, call.await)
     };
-    join_all(Vec::from_iter(calls.map(run_call))).await
+    let mut calls = Vec::from_iter(calls.enumerate());
+    // Consecutive accounts share a light host, and each host would be left with hundreds of idle connections.
+    calls.sort_by_key(|(index, _)| index.reverse_bits());
+    let mut results = join_all(calls.into_iter().map(run_call)).await;
+    results.sort_by_key(|(index, _)| *index);
+    results.into_iter().map(|(_, output)| output).collect()
 }

@@ -120,7 +120,7 @@ impl Devnet {
         let membership = read_roster_file(&manifest.genesis_file, &membership)?;
         // A client holds one connection per node.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * membership.registry.account_count()
-            + manifest.options.light_account_count;
+            + manifest.light_accounts.len();
         kupari_files::raise_open_file_limit(max_node_count as u64);
         Ok(Self(Arc::new(Shared {
             http: create_http_client(&TrustRoots::None)?,

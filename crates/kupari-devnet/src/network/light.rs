@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use anyhow::Context;
-use kupari_client::{LedgerError, Sender};
+use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_files::{read_json, read_key_file};
 use kupari_types::AccountId;
 use kupari_types::ledger::api::{Account, AccountList};
@@ -65,7 +65,9 @@ impl Devnet {
         // The ledger executes queued openings in order of arrival, so they can share a block.
         let mut statuses = Vec::new();
         for transaction in &transactions {
-            let Ok(status) = ledger.submit_transaction(issuer, transaction).await else { break };
+            // A new ledger may still wait for its mirror, and a full queue takes more after a block.
+            let submit = || ledger.submit_transaction(issuer, transaction);
+            let Ok(status) = LedgerClient::retry_call(timeout, submit).await else { break };
             statuses.push(status);
         }
         let mut statuses = statuses.into_iter();
