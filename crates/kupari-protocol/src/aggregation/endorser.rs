@@ -57,8 +57,8 @@ pub(crate) struct Endorser {
     bundles: Vec<HeldBundle>,
     /// Oldest first.
     reductions: Vec<Reduction>,
-    /// By aggregator: when its next bundle may be examined.
-    next_turn_ms: Vec<u64>,
+    /// By aggregator: when its next bundle of members, and its next one of light accounts, may be examined.
+    next_turn_ms: Vec<[u64; 2]>,
     /// The same, shared by all aggregators that the ranking does not expect.
     next_unexpected_turn_ms: u64,
     /// The bytes that are examined for such aggregators.
@@ -73,7 +73,7 @@ impl Endorser {
         Self {
             bundles: Vec::new(),
             reductions: Vec::new(),
-            next_turn_ms: vec![0; member_count],
+            next_turn_ms: vec![[0; 2]; member_count],
             next_unexpected_turn_ms: 0,
             unexpected_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             received_counts: Usage::new(member_count),
@@ -82,7 +82,7 @@ impl Endorser {
     }
 
     pub fn add_accounts(&mut self, account_count: usize) {
-        self.next_turn_ms.resize(account_count, 0);
+        self.next_turn_ms.resize(account_count, [0; 2]);
         self.unexpected_bytes.add_accounts(account_count);
         self.received_counts.add_accounts(account_count);
     }
@@ -283,8 +283,8 @@ impl Endorser {
         let mut best = None;
         self.unexpected_ready_count = 0;
         for (index, held) in self.bundles.iter_mut().enumerate() {
-            let (aggregator, turn_ms) =
-                (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
+            let aggregator = held.aggregator;
+            let turn_ms = self.next_turn_ms[aggregator.index()][usize::from(held.is_light())];
             let turn_ms = if held.is_first_reduction { 0 } else { turn_ms };
             if !held.poll_ready(step, chain, ranking) || !step.poll_deadline(turn_ms) {
                 continue;
@@ -296,7 +296,7 @@ impl Endorser {
             if is_expected || step.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms)) {
                 let aging_ms =
                     AGING_MS_PER_BATCH * self.received_counts.get_units(now_ms, aggregator).max(1);
-                let priority = held.count_new_batches(step)
+                let priority = held.get_base_priority(step)
                     + (now_ms - held.received_ms.max(turn_ms)) / aging_ms;
                 best = best.max(Some((is_expected, priority, index)));
             }
@@ -307,6 +307,7 @@ impl Endorser {
             && held.aggregator != step.member
             && !chain.preverifier.poll_signatures(step, &held.bundle.batches)
         {
+            held.has_verification_task = true;
             return;
         }
         step.wake_at(0);
@@ -317,7 +318,7 @@ impl Endorser {
             step.ban(held.aggregator, reason);
         }
         let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;
-        self.next_turn_ms[held.aggregator.index()] =
+        self.next_turn_ms[held.aggregator.index()][usize::from(held.is_light())] =
             if held.aggregator == ranking.select_aggregator(step) {
                 now_ms + pacemaker.get_idle_interval_ms() / 4
             } else if is_expected && !ranking.is_likely_primary(step, held.aggregator) {

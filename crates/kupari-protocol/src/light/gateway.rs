@@ -46,6 +46,9 @@ const ANSWER_COST_US: u64 = 70;
 const RECEIPT_COST_US: u64 = 30;
 /// The least time between two certificates that the gateway verifies and broadcasts for light nodes.
 const SHOW_INTERVAL_MS: u64 = 50;
+/// The time for which the gateway waits before such a broadcast. Usually it is only behind, and catches up meanwhile.
+const SHOW_DELAY_MS: u64 = 2_000;
+const MAX_SHOWN_COUNT: usize = 4;
 
 pub(crate) struct Gateway {
     /// The queries for the member's own payments, as the member that forwarded each and its payee. Oldest first.
@@ -63,6 +66,8 @@ pub(crate) struct Gateway {
     pub archives: ArchiveRouter,
     pub returns: ReturnFetcher,
     next_show_ms: u64,
+    /// Verified certificates that the cut lacked, each with the time of its broadcast. Oldest first.
+    shown_certificates: VecDeque<(u64, Box<CertifiedHeader>)>,
 }
 
 fn send_to_light_node(step: &mut Step, to: AccountId, message: LightMessage) {
@@ -85,6 +90,7 @@ impl Gateway {
             archives: ArchiveRouter::default(),
             returns: ReturnFetcher::default(),
             next_show_ms: 0,
+            shown_certificates: VecDeque::new(),
         }
     }
 
@@ -169,7 +175,7 @@ impl Gateway {
         }
     }
 
-    /// Broadcasts a valid certificate that the cut lacks. Its endorsers then apply their locks, and announce that.
+    /// Queues the broadcast of a valid certificate that the cut lacks. Its endorsers then apply their locks, and announce that.
     fn show_certificate(
         &mut self,
         step: &mut Step,
@@ -180,9 +186,21 @@ impl Gateway {
         if step.membership.registry.is_payer(payer)
             && index > step.state().cut().get_index(payer)
             && self.next_show_ms <= step.now_ms()
+            && self.shown_certificates.len() < MAX_SHOWN_COUNT
+            && self.shown_certificates.iter().all(|(_, shown)| shown.header.payer != payer)
         {
             self.next_show_ms = step.now_ms() + SHOW_INTERVAL_MS;
             if chain.verifier.verify_header(&certified).is_ok() {
+                self.shown_certificates.push_back((step.schedule(SHOW_DELAY_MS), certified));
+            }
+        }
+    }
+
+    fn broadcast_shown_certificates(&mut self, step: &mut Step) {
+        while let Some((_, certified)) =
+            self.shown_certificates.pop_front_if(|(due_ms, _)| step.poll_deadline(*due_ms))
+        {
+            if certified.header.index > step.state().cut().get_index(certified.header.payer) {
                 step.broadcast(ChainMessage::Certified(certified));
             }
         }
@@ -235,6 +253,7 @@ impl Gateway {
 
     pub fn advance(&mut self, step: &mut Step, committed: &mut Committed<'_>) -> io::Result<()> {
         self.archives.flush_tasks(step);
+        self.broadcast_shown_certificates(step);
         self.receiver.advance(step, None);
         self.late_details.advance(step, committed, None)?;
         self.subscribers.remove_expired(step.now_ms());

@@ -34,9 +34,12 @@ use crate::step::gate::Action;
 const SESSION_IDLE_MS: u64 = 600_000;
 /// Exceeds the payments of any header that a lost disk may have signed, so no later one overlaps it.
 const SKIPPED_SEQUENCE_COUNT: u32 = 8_192;
-/// Doubles with each attempt, up to [`MAX_BACKOFF_EXPONENT`] times.
-const SUBMIT_TIMEOUT_MS: u64 = 1_000;
-const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// The bounds of a batch's first timeout, which is twice the previous batch's latency. If members are overloaded,
+/// retries and changes of gateway by thousands of accounts would keep them so.
+const MIN_FIRST_TIMEOUT_MS: u64 = 1_000;
+const MAX_FIRST_TIMEOUT_MS: u64 = 4_000;
+/// The timeout doubles with each attempt, up to this.
+const MAX_TIMEOUT_MS: u64 = 8_000;
 /// After this many attempts, members have probably locked two different headers.
 const SEAL_ATTEMPT_COUNT: u32 = 6;
 /// A header names a block of at least this age and depth, which members have had time to observe. That ends
@@ -50,6 +53,8 @@ struct Outstanding {
     /// The members whose archives have synced `request`.
     acknowledgers: BTreeSet<AccountId>,
     attempt_count: u32,
+    created_ms: u64,
+    timeout_ms: u64,
     sent_ms: u64,
     retry_ms: u64,
 }
@@ -65,6 +70,8 @@ pub(crate) struct LightPayer {
     seal_request_height: Option<u64>,
     /// The number of spares that get each batch, while too few homes answer.
     spare_count: usize,
+    /// The time from the previous batch's first submission until it was saved.
+    latency_ms: u64,
 }
 
 impl LightPayer {
@@ -131,6 +138,8 @@ impl LightPayer {
                 request: StoreRequest::new(step, vec![item]),
                 acknowledgers: BTreeSet::new(),
                 attempt_count: 0,
+                created_ms: step.now_ms(),
+                timeout_ms: (2 * self.latency_ms).clamp(MIN_FIRST_TIMEOUT_MS, MAX_FIRST_TIMEOUT_MS),
                 sent_ms: 0,
                 retry_ms: 0,
             });
@@ -149,7 +158,10 @@ impl LightPayer {
         is_certified: bool,
     ) -> io::Result<()> {
         if step.state().outbox().pending().is_empty() {
-            (self.signed, self.outstanding) = (None, None);
+            self.signed = None;
+            if let Some(outstanding) = self.outstanding.take() {
+                self.latency_ms = step.now_ms() - outstanding.created_ms;
+            }
             if !is_chain_sealed(step)
                 && catch_damage(resolve_cancellations(step, committed.history))?.is_ok()
             {
@@ -258,8 +270,8 @@ impl Outstanding {
             archives.retain(|member| !self.acknowledgers.contains(member));
             let (request, is_retry) = (self.request.clone(), self.attempt_count > 0);
             uplink.send_message(step, LightMessage::Submit { request, archives, is_retry });
-            let timeout_ms = SUBMIT_TIMEOUT_MS << self.attempt_count.min(MAX_BACKOFF_EXPONENT);
-            let timeout_ms = step.rng.random_range(timeout_ms..timeout_ms * 3 / 2);
+            let timeout_ms = step.rng.random_range(self.timeout_ms..self.timeout_ms * 3 / 2);
+            self.timeout_ms = MAX_TIMEOUT_MS.min(2 * self.timeout_ms);
             (self.sent_ms, self.retry_ms) = (step.now_ms(), step.schedule(timeout_ms));
             self.attempt_count += 1;
         }
