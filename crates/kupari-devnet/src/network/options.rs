@@ -14,6 +14,8 @@ use crate::NodeId;
 
 /// The indexes of all accounts have 16 bits.
 const MAX_LIGHT_ACCOUNT_COUNT: usize = 60_000;
+/// The connections that a gateway accepts.
+const MAX_LIGHT_ACCOUNTS_PER_MEMBER: usize = 4_096;
 const DEFAULT_LIGHT_PROCESS_COUNT: usize = 500;
 /// Each has a port.
 const MAX_LIGHT_PROCESS_COUNT: usize = 5_000;
@@ -170,10 +172,13 @@ impl DevnetOptions {
             (1..=MAX_REPLICA_COUNT).contains(&replica_count.into()),
             "the replica count is {replica_count}, but must be 1 to {MAX_REPLICA_COUNT}"
         );
+        let max_light_count =
+            MAX_LIGHT_ACCOUNT_COUNT.min(MAX_LIGHT_ACCOUNTS_PER_MEMBER * self.member_count);
         ensure!(
-            self.light_account_count <= MAX_LIGHT_ACCOUNT_COUNT,
-            "the light account count is {}, but must be at most {MAX_LIGHT_ACCOUNT_COUNT}",
-            self.light_account_count
+            self.light_account_count <= max_light_count,
+            "the light account count is {}, but must be at most {max_light_count} with {} members",
+            self.light_account_count,
+            self.member_count
         );
         ensure!(
             self.count_light_processes() <= MAX_LIGHT_PROCESS_COUNT,
