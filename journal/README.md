@@ -99,6 +99,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [What a bundle costs a node](measurements/cost-per-bundle.md)
 - [The size of the history](measurements/history-size.md)
 - [Losing the ledger's disk at peak load](measurements/ledger-disk-loss-at-peak.md)
+- [Light accounts at full size](measurements/light-accounts-at-scale.md)
 - [Figures on 150 machines, of releases before version 8](measurements/many-machines-figures.md)
 - [Many machines](measurements/many-machines.md)
 - [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
