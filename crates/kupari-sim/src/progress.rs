@@ -115,12 +115,19 @@ impl Simulation {
         let is_intact = self.checker.is_intact(member);
         // A Byzantine payee can keep a rolled-back member from paying it, by never returning the ids.
         // A scripted light account has no history, and returns none either.
+        // The failure of an atomic group waits for every payee.
+        let has_withholding_payee = self.checker.byzantine.iter().any(|payee| {
+            let paid = self.checker.chains.cut().get_totals(member).get(payee);
+            client.consumer.get_credited_total(TotalKey::Pair(member, payee)) < paid.into()
+        });
         let is_withheld = |payment: &TrackedPayment| {
             let payee = payment.request.payee;
             let is_scripted = payee.is_light() && !self.light_nodes.clients.contains_key(&payee);
             !is_intact
                 && payment.is_awaiting_payee
-                && (is_scripted || !self.checker.is_honest(payee))
+                && (is_scripted
+                    || !self.checker.is_honest(payee)
+                    || has_withholding_payee && payment.request.options.get_group().is_some())
         };
         let withheld_count = client.payments.iter().filter(|payment| is_withheld(payment)).count();
         let is_blocked = withheld_count >= self.config.tuning.max_queued_payments;
