@@ -101,6 +101,11 @@ impl Aggregation {
         }
     }
 
+    /// Asks to be spared the roles that cost CPU time, before a measurement could show that there is none to spare.
+    pub fn report_busy(&mut self, step: &mut Step) {
+        self.busy_reporter.handle_idle_cpu(step, &self.ranking, 0);
+    }
+
     /// Returns whether neither round trips, nor probes, nor shards show queueing delay on this member's link.
     pub fn is_link_clear(&self, step: &Step) -> bool {
         self.pacemaker.is_link_clear()

@@ -26,7 +26,7 @@ impl Leader {
         let step = &mut self.step;
         // The other members have the previous leader's report, and a broadcast would delay the catch-up.
         if self.catch_up.cut_sync.is_takeover_recent(step.now_ms()) {
-            return;
+            return self.aggregation.report_busy(step);
         }
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.

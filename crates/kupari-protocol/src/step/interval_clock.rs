@@ -36,6 +36,8 @@ const TARGET_WIDTH_MS: u64 = 1_000;
 /// The widest interval from which a default expiry counts. An isolated node reaches it after 16 hours.
 const MAX_SYNCHRONIZED_WIDTH_MS: u64 = 60_000;
 const MIN_RETRY_DELAY_MS: u64 = 250;
+/// A new leader on a busy machine reads the answers at about this pace, and a retry would only add to them.
+const MIN_RETRY_DELAY_MS_PER_SOURCE: u64 = 3;
 /// The retry delay doubles up to this time per source, which limits the rate in a large network.
 const MAX_RETRY_DELAY_MS_PER_SOURCE: u64 = 100;
 /// A larger step of the system clock restarts the measurement: it may be the correction after a pause
@@ -220,7 +222,8 @@ impl IntervalClock {
         } else if self.next_retry_ms <= now_ms {
             let all_sources = (0..source_count as u32).map(AccountId);
             sources.extend(all_sources.filter(|&source| self.lacks_narrow_sample(now, source)));
-            self.next_retry_ms = now_ms + self.retry_delay_ms;
+            self.next_retry_ms =
+                now_ms + self.retry_delay_ms.max(source_count * MIN_RETRY_DELAY_MS_PER_SOURCE);
             self.retry_delay_ms =
                 (2 * self.retry_delay_ms).min(source_count * MAX_RETRY_DELAY_MS_PER_SOURCE);
         }
