@@ -20,12 +20,15 @@ use crate::chain::pacemaker::{CongestionLevel, Pacemaker};
 use crate::message::AggregationMessage;
 use crate::step::Step;
 
-/// How long a signal counts. Relief hides the congestion, so each expiry tests the links again.
-const SIGNAL_LIFETIME_MS: u64 = 20_000;
+/// How long a signal counts.
+const SIGNAL_LIFETIME_MS: u64 = 24_000;
 /// The same if its sender has not signalled lately. A route that has become longer also causes one.
-const FIRST_SIGNAL_LIFETIME_MS: u64 = 8_000;
+const FIRST_SIGNAL_LIFETIME_MS: u64 = 16_000;
+/// Relief hides the congestion, so the sender relays again for this long before its signal expires. That tests its link
+/// while the interval is still long, and no payment depends on it as an aggregator.
+const TRIAL_MS: u64 = 8_000;
 /// The time after a probe in which none starts, if it has found a queue and otherwise.
-const SIGNAL_INTERVAL_MS: u64 = SIGNAL_LIFETIME_MS / 4;
+const SIGNAL_INTERVAL_MS: u64 = 5_000;
 const PROBE_INTERVAL_MS: u64 = 200;
 /// A new leader starts no probe for this long. Its handshakes, or those of a whole network, delay echoes too.
 const STARTUP_MS: u64 = 10_000;
@@ -59,7 +62,7 @@ impl Congestion {
         let is_repeated = previous_ms.is_some_and(|it| now_ms < it + SIGNAL_LIFETIME_MS);
         let lifetime_ms = if is_repeated { SIGNAL_LIFETIME_MS } else { FIRST_SIGNAL_LIFETIME_MS };
         self.expiry_times_ms.insert(member, now_ms + lifetime_ms);
-        if previous_ms.is_none_or(|expiry_ms| expiry_ms <= now_ms) {
+        if previous_ms.is_none_or(|expiry_ms| expiry_ms <= now_ms + TRIAL_MS) {
             self.next_change_ms = 0;
             self.has_neighbor_signal |= !topology.list_neighbors(vec![member]).is_empty();
         }
@@ -95,12 +98,20 @@ impl Congestion {
             }
         }
         if now_ms >= self.next_change_ms {
-            let current = self.expiry_times_ms.iter().filter(|&(_, &expiry_ms)| now_ms < expiry_ms);
-            self.next_change_ms = current.clone().map(|(_, &ms)| ms).min().unwrap_or(u64::MAX);
-            let signallers: MemberSet = current.map(|(&member, _)| member).collect();
-            let mut congested = find_congested_sites(step, topology, &signallers);
-            pacemaker.set_congestion(compute_level(step, &signallers, &congested));
-            signallers.iter().for_each(|member| _ = congested.insert(member));
+            let expiry_times_ms = self.expiry_times_ms.values();
+            let change_times_ms = expiry_times_ms.flat_map(|&ms| [ms - TRIAL_MS, ms]);
+            self.next_change_ms =
+                change_times_ms.filter(|&ms| now_ms < ms).min().unwrap_or(u64::MAX);
+            let [congested, relieved] = [now_ms, now_ms + TRIAL_MS].map(|time_ms| {
+                let current = self.expiry_times_ms.iter().filter(|&(_, &ms)| time_ms < ms);
+                let signallers: MemberSet = current.map(|(&member, _)| member).collect();
+                let site_members = find_congested_sites(step, topology, &signallers);
+                if time_ms == now_ms {
+                    pacemaker.set_congestion(compute_level(step, &signallers, &site_members));
+                }
+                signallers.iter().chain(site_members.iter()).collect()
+            });
+            topology.relieved = relieved;
             topology.set_congested(congested);
         }
     }

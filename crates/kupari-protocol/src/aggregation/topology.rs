@@ -53,6 +53,8 @@ pub(crate) struct Topology {
     congested: MemberSet,
     /// Whether enough others can take their turns.
     can_skip_congested: bool,
+    /// Those of them that relay no shards.
+    pub relieved: MemberSet,
 }
 
 /// The reachable peers, as sources of repair.
@@ -99,6 +101,7 @@ impl Topology {
             good_count: member_count,
             congested: MemberSet::default(),
             can_skip_congested: false,
+            relieved: MemberSet::default(),
         }
     }
 

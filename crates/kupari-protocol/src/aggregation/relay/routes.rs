@@ -84,8 +84,8 @@ impl Routes {
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
         };
         // If most members are congested, the others could not relay for them.
-        let can_relieve = 3 * topology.congested().len() <= 2 * ranked.len();
-        let exempt = if can_relieve { topology.congested() } else { &MemberSet::default() };
+        let can_relieve = 3 * topology.relieved.len() <= 2 * ranked.len();
+        let exempt = if can_relieve { &topology.relieved } else { &MemberSet::default() };
         form_groups(&plan, &ranked, exempt, get_distance_ms).into()
     }
 
