@@ -98,7 +98,7 @@ impl Endorser {
         let batches = &bundle.batches;
         let byte_count = bundle.estimate_size();
         if !are_ordered_chains(&step.membership, batches) {
-            return Err(InvalidData("bundle is not in order of payer and index"));
+            return Err(InvalidData::UNORDERED_BUNDLE);
         }
         if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
             return Err(InvalidData("bundle is empty or too large"));

@@ -68,7 +68,7 @@ fn handle_certified(
 ) -> Result<CutChange, InvalidData> {
     let (payer, index) = (certified.header.payer, certified.header.index);
     if !step.membership.registry.is_valid_id(payer) {
-        return Err(InvalidData("header of an unknown payer"));
+        return Err(InvalidData::UNKNOWN_HEADER_PAYER);
     }
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
     if let Some(lock) = locked_chain.batches.iter().find(|lock| *lock.header() == certified.header)

@@ -85,10 +85,6 @@ impl Leader {
         {
             return;
         }
-        let governance = &self.step.state().ledger().governance;
-        let has_admissions =
-            !(governance.applications.is_empty() && governance.roster.admitted().is_empty());
-        self.step.peers.has_admissions = has_admissions;
         let bound = message.as_limits().get_bound(self.step.membership.registry.account_count());
         if get_encoded_size(&message) > bound.max_bytes {
             self.step.ban(from, "message is too large for its type");

@@ -47,6 +47,8 @@ impl Leader {
         if self.step.gate.is_awaiting_timestamp {
             return false;
         }
+        // The entry that observes a view must also have its account changes.
+        self.feed.statements.advance(&mut self.step);
         self.step
             .record(ChainRecord::AddAccounts { admitted: roster.admitted().to_vec(), network_id });
         follow_roster(&mut self.step, &mut self.chain);
