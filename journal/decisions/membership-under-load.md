@@ -59,8 +59,37 @@ The figures are p99s. The four causes were removed together, so we do not know t
 | Also keep the aggregator's rounds and the endorser's bundles | Not built. They refer to records at the gate, so the gate and the working state must stay too, and then little is left to rebuild. |
 | Keep every role | Chosen. The price is that a new table by account id must grow in `update_roles`. |
 
-The order of the aggregators still changes with the committee, in the block in which each member sees it. That is what remains of the spike.
+The order of the aggregators still changes with the committee, in the block in which each member sees it. That is what remains of the spike in the simulator.
 While writing this we found that the interval clock never polled a member that had joined later, and that a relay ranking survived a change that kept the committee's size.
+
+## With 300 members
+
+Two runs on the Uniform cluster had 300 members on 750 nodes, at 6,000 payments per second. Every payment was saved, and the checker found no violation. Some hosts had steal time.
+
+- Run A had blocks of 30 s, and took 315 s. An upgrade of every node at 3.3 firms per second overlapped a key replacement, five admissions and three departures.
+- Run B had blocks of 2 s, and took 125 s. Two firms joined, one left and one was evicted, one after another. Then the upgrade ran for 40 s, at one firm per second.
+
+| Measure | Must | Run A | Run B |
+|---|---|---|---|
+| Worst p99 of a 10 s window, as firms join | 2 s | 2.2 s, as five entered the committee at once | 1.1 s, without the windows that also had a departure |
+| The same, as a member leaves | 2 s | 4.0 s | 6.2 s and 5.3 s |
+| The same, during the upgrade | 2 s | 3.9 to 4.8 s, and 15 s at the seal of the replaced key | 1.5 to 2.6 s |
+| From the last vote until the new member pays | 10 blocks | Within the same block | 2 to 3 blocks |
+| From freezing a key until the member pays again | 5 blocks | 2 blocks and 8 s | Not run |
+
+**The windows miss the target.** The upgrade restarted each node with the same binary, so no new format was activated.
+
+A departure is slow because of its seal. Before a node observes a block that ends a seal, it [stores the whole accepted cut](../bugs/ledger/restore-lacks-settled-head.md), so 750 nodes download 300 heads with their totals at once.
+In run B, the two blocks that ended a seal took 5.9 s and 6.5 s to reach 740 nodes, and the ten other blocks that started an epoch took about 1 s. Meanwhile the members were in different epochs, and after the first of these blocks
+76 leaders handed over to a sibling that had the block. We found this in the logs and the code, and have not profiled the ledger. The simulator has no stored cut, so it did not show the spike.
+
+| Option, none of them built | Expected effect |
+|---|---|
+| The ledger signs and encodes the cut once per block | Saves its CPU, but not its bandwidth |
+| Leaders download before followers | The leaders' delay falls by up to 60% |
+| The ledger signs a digest per head, and a node fetches only the heads that it lacks | Removes most of the transfer, but changes the stored cut's format |
+
+We have not traced the upgrade's delay.
 
 ## What the checker reported
 
@@ -74,7 +103,7 @@ A first run, with a member down through all twelve changes, had 29 violations. A
 | Counterexample | Test |
 |---|---|
 | Two payers fund each other across a checkpoint's blocks | `payers_that_fund_each_other_settle_although_a_seal_times_out_and_the_ledger_restarts_between_parts`. The seal is a third payer's: [no upload postpones a deadline](light-accounts-in-members.md#decisions) |
-| Spam uploads while every light account closes | `lone_member_settles_every_lock_while_99_members_upload_spam_and_all_firms_close`, with 320 accounts by default |
+| Spam uploads while every light account closes | `lone_member_settles_every_lock_while_99_members_upload_spam_and_all_firms_close`, with 320 accounts by default. One run with 50,000 passed in 252 s |
 | A seal omits an applied payment | `members_follow_the_ledger_after_a_seal_has_omitted_a_payment_that_they_applied` |
 | A hidden certificate, whose payer is slashed or evicted | `hidden_certificate_of_a_full_window_is_paid_when_its_payer_is_evicted_or_slashed`, and for a light account `seal_executes_a_hidden_batch_at_the_limits_even_after_slashing_but_none_beyond_them` |
 | Locks in the old format meet a handover | `locked_batches_of_format_2_need_no_seal_in_a_handover` on the data of version 7, and `locks_in_the_old_format_that_outlast_their_epoch_need_no_seal` |
