@@ -114,6 +114,9 @@ a second of the cap, and the network slowed after 0.7 s.
 **Busy processors still caused signals:** about 15 in 40 s of a healthy run, 19 during bursts, and 45 when three machines vanished. In a later failover they passed the threshold of 25. They came from a few machines in all sites. So
 only sites in which most members signal now count toward the interval, and a node whose own timers are late discards its probe.
 
+**A signal needs a trial period.** Relief hides the congestion from the probe. With a lifetime of 8 s, relay duty and the short interval returned together under the cap, and a simulated window reached 2.5 s.
+A signaller now relays again for the last 8 s of its signal, while the interval is still long. Two simulated seeds then had worst windows of about 1.1 s, and [100 machines had 2.8 s](../measurements/congestion-and-failover.md#the-probe-and-the-new-catch-up).
+
 | Option that lost, on paper | Why not |
 |---|---|
 | The kernel's count of retransmissions | A tail loss probe counts as one, and a stall of 5 ms causes it within a site. The simulator has no such counter. |

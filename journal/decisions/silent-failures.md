@@ -67,3 +67,5 @@ the link to a replaced leader turns passive. Followers now dial quickly while th
 
 **Packing the update was not enough.** It shrank one of 826 batches from 569 to 211 KB. With that, and a second request right after the first, three runs had worst windows of 5.1, 2.1 and 6.1 s. Sending the bundles in the shards' compact form
 would halve it again, but needs the exact cut of the request to decode, and fails on a fork.
+
+With all the changes, three takeovers had windows of 1.5, 1.7 and 1.8 s, but the [return of the machines](../measurements/congestion-and-failover.md#the-probe-and-the-new-catch-up) once cost 2.7 s.
