@@ -51,3 +51,17 @@ impl Wave {
         self.get_deadline_ms().min(last_arrival_ms + self.round_ms * pause_32nds / 32)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payers_that_missed_the_previous_bundle_do_not_pass_for_the_wave() {
+        let mut wave = Wave::default();
+        (0..2).for_each(|_| wave.start_next(1_000, 200, 320));
+        assert_eq!(wave.get_launch_time_ms(200, 0, 1_100), 1_110);
+        assert_eq!(wave.get_launch_time_ms(200, 200, 900), wave.get_deadline_ms());
+        assert_eq!(wave.get_launch_time_ms(400, 200, 1_100), 1_110);
+    }
+}
