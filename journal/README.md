@@ -73,6 +73,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Search and statements](decisions/search-and-statements.md)
 - [The send scheduler, pings and forwarding](decisions/send-scheduler.md)
 - [The bytes and packets of a bundle](decisions/shard-bytes.md)
+- [Members that share cores](decisions/shared-cores.md)
 - [A machine that fails without closing its connections](decisions/silent-failures.md)
 - [The simulator, and what it found](decisions/simulator.md)
 - [Statements in the member's history](decisions/statements-in-the-history.md)

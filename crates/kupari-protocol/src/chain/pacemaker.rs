@@ -271,6 +271,11 @@ impl Pacemaker {
             .then_some(&self.wave)
     }
 
+    /// Returns the latest wave, if the members are near enough to share cores.
+    pub fn get_shared_wave(&self, now_ms: u64) -> Option<&Wave> {
+        self.get_wave(now_ms).filter(|_| self.get_overlap_delay_ms() > 0)
+    }
+
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);

@@ -273,10 +273,10 @@ impl Submitter {
         }
         let is_busy = self.poll_primary_busy(step, pacemaker, ranking);
         let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking, is_busy);
-        // An aggregator whose turn has ended still bundles what it has. In waves, that would delay the next one.
+        // An aggregator whose turn has ended still bundles what it has. On shared cores, that would delay the next one.
         let is_handover = |primary: &Primary| {
             self.backup.is_none()
-                && pacemaker.get_wave(now_ms).is_none()
+                && pacemaker.get_shared_wave(now_ms).is_none()
                 && ranking.is_likely_primary(step, primary.aggregator)
         };
         if !self.primary.as_ref().is_some_and(is_handover) {

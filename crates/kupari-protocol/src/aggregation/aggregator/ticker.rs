@@ -108,7 +108,7 @@ impl Ticker {
         let overlap_delay_ms = if is_idle { 0 } else { pacemaker.get_overlap_delay_ms() };
         let previous = self.previous.filter(|_| overlap_delay_ms > 0);
         self.earliest_ms = previous.map_or(0, |(previous_ms, _)| previous_ms + overlap_delay_ms);
-        if let Some(wave) = pacemaker.get_wave(now_ms)
+        if let Some(wave) = pacemaker.get_shared_wave(now_ms)
             && self.retry_delay_ms == 0
             && ranking.is_likely_primary(step, step.member)
         {
