@@ -487,7 +487,10 @@ impl Relay {
             .collect();
         if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
             tracing::trace!(duration_ms = step.now_ms() - announced.notice_ms, "received a bundle");
-            self.served.insert(step.now_ms(), announced.notice.clone(), bundle.clone());
+            // The totals after each batch would take several times the memory that the limit counts.
+            let batches = bundle.batches.iter().map(|batch| Arc::new(batch.clone_without_totals()));
+            let bundle = Arc::new(Bundle { batches: batches.collect() });
+            self.served.insert(step.now_ms(), announced.notice.clone(), bundle);
         }
         matches
     }

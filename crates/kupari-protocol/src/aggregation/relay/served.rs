@@ -60,9 +60,6 @@ impl ServedBundles {
         {
             self.0.pop_front();
         }
-        // The totals after each batch would take several times the memory that `byte_count` counts.
-        let batches = bundle.batches.iter().map(|batch| Arc::new(batch.clone_without_totals()));
-        let bundle = Arc::new(Bundle { batches: batches.collect() });
         self.0.push_back(Served {
             notice,
             byte_count: bundle.estimate_size(),
