@@ -5,7 +5,7 @@
 //! Any number of copies of a disk may run at once, so no disk decides that an id is never paid. A failure is
 //! only decided locally, and enters the history when a header that lists it is certified. A node builds a header
 //! only on a head whose payments and failures it all knows, and at most one child of that head is certified. So the
-//! chain has each id at most once, as a payment or as a failure.
+//! chain has each id at most once as a payment or as a failed one, and never pays an id that it has cancelled.
 //!
 //! The list is not part of the header. One process builds a header, in one log entry with its list, and the list
 //! is archived with the header's digest under the account's own key. So a header has one authentic list.
@@ -99,7 +99,12 @@ pub(super) fn finish_listed_failures(step: &mut Step, failures: Vec<ListedFailur
             }
         };
         match (find_queue_index(step, &id), payment) {
-            (Some(index), _) => step.record(PaymentsRecord::RepeatFailure(index, failure)),
+            (Some(index), Some(_)) => step.record(PaymentsRecord::RepeatFailure(index, failure)),
+            // Another copy of the disk may accept this id too. Only the first header that lists the payment ends it.
+            (Some(index), None) => {
+                decide_failure(step, index, failure);
+                step.record(PaymentsRecord::DecideFailure(index, failure));
+            }
             (None, None) => step.record(PaymentsRecord::CancelId(id.clone())),
             (None, Some(payment)) => {
                 step.record(HistoryRecord::AppendHistory(HistoryBody::Failed(*payment, failure)))

@@ -1,6 +1,6 @@
 //! The client of a light account, which calls every copy of its node and checks each answer against the earlier ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::Input;
 use kupari_protocol::api::{
@@ -50,6 +50,8 @@ pub(crate) struct Reader {
     /// The id and the amount of each incoming payment with details, by payer and sequence number.
     pub details: BTreeMap<(AccountId, u64), (String, u64)>,
     pub range_count: usize,
+    /// The ids whose failures have an event, except possible duplicates.
+    pub failed_ids: BTreeSet<String>,
     pub waiting_on: Option<String>,
 }
 
@@ -66,6 +68,18 @@ impl Reader {
                 (range.counterparty, [range.first_sequence, range.last_sequence], range.amount)
             }
             &EventBody::DetailsReceived { payer, sequence, .. } => (payer, [sequence; 2], 0),
+            EventBody::Finished(PaymentView {
+                status: PaymentStatus::Failed(failure),
+                remittance,
+                ..
+            }) if *failure != Failure::PossibleDuplicate => {
+                require!(
+                    self.failed_ids.insert(remittance.id.clone()),
+                    Feed,
+                    "{event:?} is repeated"
+                );
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         let (total, last_sequence) = self.totals.entry(payer).or_default();

@@ -115,6 +115,23 @@ fn payee_leaves_a_gateway_that_drops_its_queries_for_late_details() -> Outcome {
 }
 
 #[test]
+fn id_that_a_copy_cancels_before_it_accepts_it_has_one_event() -> Outcome {
+    let mut simulation = start_light_nodes(create_config(4, 0), 1)?;
+    let copy = simulation.add_machine(FIRM, DiskImage::default());
+    let index = simulation.add_light_payment(FIRM, OTHER_FIRM, 2 * crate::light::LIGHT_DEPOSIT);
+    simulation.run_for(5_000)?;
+    simulation.submit_light_payment(PAYER, index);
+    simulation.run_for(5_000)?;
+    simulation.cancel_light_payment(copy, index);
+    simulation.run_for(30_000)?;
+    simulation.submit_light_payment(copy, index);
+    simulation.run_for(30_000)?;
+    [PAYER, copy]
+        .into_iter()
+        .try_for_each(|it| simulation.wait_for_reader(it, |reader| reader.failed_ids.len() == 1))
+}
+
+#[test]
 fn homes_that_a_gateway_has_left_out_are_refilled() -> Outcome {
     let mut simulation = start_light_nodes(create_config(4, 0), 1)?;
     simulation.crash_machine(PAYEE, u64::MAX);
