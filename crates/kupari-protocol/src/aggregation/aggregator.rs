@@ -11,7 +11,6 @@
 //! excluded from later bundles, and collects its own quorum in a bundle that has nobody else's batch.
 
 mod delegation;
-mod public_heads;
 mod round;
 mod solo;
 mod suspects;
@@ -26,7 +25,6 @@ use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Header, ShareLimits};
 
 use self::delegation::Delegation;
-use self::public_heads::PublicHeads;
 use self::round::{BundleRound, Origin};
 use self::solo::SoloRounds;
 use self::suspects::Suspects;
@@ -51,8 +49,6 @@ const MAX_LATE_ROUND_COUNT: usize = 8;
 /// The most batches of light accounts in open rounds, of which one bundle has at most half. Their rate thus follows
 /// what the members can do, and a member's bundle waits behind no more than these.
 const MAX_OPEN_LIGHT_COUNT: usize = 4_096;
-/// The intervals between two bundles of the payers with [private heads](public_heads).
-const PRIVATE_BUNDLE_INTERVAL_COUNT: u64 = 3;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -83,9 +79,6 @@ pub(crate) struct Aggregator {
     /// By payer, the highest index in a certified bundle of this aggregator.
     certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
-    pub public_heads: PublicHeads,
-    /// When the next bundle for the payers with private heads may be sent.
-    next_private_bundle_ms: u64,
     /// The number of key changes under which `queue` is verified.
     key_change_count: usize,
     pub delegation: Delegation,
@@ -103,8 +96,6 @@ impl Aggregator {
             suspects: Suspects::default(),
             certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
-            public_heads: PublicHeads::new(step),
-            next_private_bundle_ms: 0,
             delegation: Delegation::default(),
         }
     }
@@ -269,7 +260,6 @@ impl Aggregator {
         {
             self.verify_submissions(step, chain);
         }
-        self.public_heads.advance(step);
         for index in 0..self.rounds.len() {
             self.advance_round(step, pacemaker, index);
         }
@@ -314,15 +304,7 @@ impl Aggregator {
         // Any number of light accounts may split their locks, which must not fail the members' bundle.
         let light =
             shared.split_off(shared.partition_point(|batch| !batch.header().payer.is_light()));
-        let is_private =
-            |it: &mut Arc<Batch>| self.public_heads.is_private(step, it.header().payer);
-        let private = Vec::from_iter(shared.extract_if(.., is_private));
-        if !private.is_empty() {
-            self.next_private_bundle_ms =
-                step.now_ms() + PRIVATE_BUNDLE_INTERVAL_COUNT * pacemaker.get_interval_ms();
-        }
-        let chains =
-            [shared, private, light, self.solo_rounds.take_batches(step, chain, pacemaker)];
+        let chains = [shared, light, self.solo_rounds.take_batches(step, chain, pacemaker)];
         let bundles = chains.into_iter().filter(|batches| !batches.is_empty());
         let bundles = Vec::from_iter(bundles.map(|batches| Arc::new(Bundle { batches })));
         bundles.iter().for_each(|bundle| self.start_round(step, pacemaker, bundle.clone(), None));
@@ -440,8 +422,6 @@ impl Aggregator {
         let is_excluded = |payer| {
             self.suspects.is_excluded(payer, step.now_ms())
                 || chain.has_conflicting_headers(step, payer)
-                || step.now_ms() < self.next_private_bundle_ms
-                    && self.public_heads.is_private(step, payer)
         };
         let open_rounds = self.rounds.iter().filter(|round| round.deadline_ms.is_some());
         let open_batches = open_rounds.map(|round| &round.bundle.batches);

@@ -257,28 +257,16 @@ impl Aggregation {
         let is_selected = aggregator == self.ranking.select_aggregator(step);
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         let is_own = aggregator == step.member;
-        let is_busiest = self.ranking.is_busiest(step, aggregator);
-        if is_selected || has_honest_payer || is_own || is_busiest {
-            self.aggregator.public_heads.add_bundle(&certified.bundle);
-        }
-        // A bundle of a few private heads waits for their repair, which says nothing of the network.
-        let is_minor =
-            !has_honest_payer && self.pacemaker.is_minor_bundle(step.now_ms(), payer_count);
         let is_substituting = is_own && payer_count >= BUSY_PAYER_COUNT;
         if is_selected || has_honest_payer || is_substituting {
-            if !is_minor {
-                step.stage_times.add_time("round", round_ms);
-                if !is_own {
-                    self.pacemaker.handle_bundle(&certified.bundle);
-                }
-                self.pacemaker.handle_round(aggregator, round_ms);
-                let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
-                self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
+            step.stage_times.add_time("round", round_ms);
+            if !is_own {
+                self.pacemaker.handle_bundle(&certified.bundle);
             }
-            // The payers of a substitute have no other working aggregator.
-            if is_own
-                && self.ranking.is_primary(step, aggregator)
-                && self.pacemaker.is_outpaced(step.now_ms())
+            self.pacemaker.handle_round(aggregator, round_ms);
+            let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
+            self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
+            if is_own && self.ranking.may_resign(step) && self.pacemaker.is_outpaced(step.now_ms())
             {
                 self.ranking.resign_turn(step);
             }

@@ -57,6 +57,8 @@ const FAILURE_LIFETIME_MS: u64 = 20_000;
 const MAX_RESIGNED_TURN_COUNT: u64 = 16;
 /// A member declines its turn only behind at most this many others that take turns.
 const MAX_DECLINING_POSITION: usize = 2;
+/// Payers skip at most this many members that have resigned. Accomplices could otherwise pass them along.
+const MAX_RESIGNATION_COUNT: usize = 5;
 /// Collectors' clocks differ and certificates overtake each other, by less than this.
 const MAX_TIME_REORDERING_MS: u64 = 300;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
@@ -88,6 +90,7 @@ impl Penalty {
 /// A late substitute, or a censor.
 struct Failure {
     time_ms: u64,
+    censor: Option<AccountId>,
     /// A payer whose own submissions are lost takes its substitutes for censors too.
     is_primary: bool,
 }
@@ -215,12 +218,12 @@ impl Ranking {
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
-        for member in self.iter_reachable(step, 0) {
+        for (position, member) in self.iter_reachable(step, 0).enumerate() {
             let penalty = self.get_penalty(step, member);
             if penalty.is_late() && member != step.member {
                 let selected = self.find_substitute(step).or_else(|| self.find_fallback(step));
                 return selected.unwrap_or(step.member);
-            } else if !penalty.has_resigned() {
+            } else if !penalty.has_resigned() || position == MAX_RESIGNATION_COUNT {
                 return member;
             }
         }
@@ -228,12 +231,15 @@ impl Ranking {
     }
 
     /// Returns whether `member` is the aggregator of the payers for which none has been late.
-    pub fn is_primary(&self, step: &Step, member: AccountId) -> bool {
+    fn is_primary(&self, step: &Step, member: AccountId) -> bool {
         self.iter_candidates(step).next() == Some(member)
     }
 
     fn iter_candidates(&self, step: &Step) -> impl Iterator<Item = AccountId> {
-        self.iter_reachable(step, 0).filter(|&it| !self.get_penalty(step, it).has_resigned())
+        let is_candidate = |&(position, member): &(usize, AccountId)| {
+            position >= MAX_RESIGNATION_COUNT || !self.get_penalty(step, member).has_resigned()
+        };
+        self.iter_reachable(step, 0).enumerate().filter(is_candidate).map(|(_, member)| member)
     }
 
     fn find_substitute(&self, step: &Step) -> Option<AccountId> {
@@ -262,11 +268,6 @@ impl Ranking {
 
     fn iter_failures(&self, step: &Step) -> impl Iterator<Item = &Failure> {
         self.failures.iter().take_while(|it| step.now_ms() < it.time_ms + FAILURE_LIFETIME_MS)
-    }
-
-    /// Returns whether `member` has lately certified more payers than any other.
-    pub fn is_busiest(&self, step: &Step, member: AccountId) -> bool {
-        self.active.iter(step.now_ms()).next().is_some_and(|busiest| busiest.member == member)
     }
 
     /// Returns whether `member` has certified nothing lately, while most payers have needed a substitute.
@@ -324,7 +325,11 @@ impl Ranking {
         let (time_ms, is_primary) = (step.now_ms(), self.is_primary(step, member));
         if censorship_ms > 0 || !is_primary && self.active.contains(time_ms, member) {
             self.failures.truncate(MAX_FAILURE_COUNT - 1);
-            self.failures.push_front(Failure { time_ms, is_primary });
+            self.failures.push_front(Failure {
+                time_ms,
+                censor: (censorship_ms > 0).then_some(member),
+                is_primary,
+            });
         }
         self.active.mark_late(member);
         // In an outage every aggregator is late.
@@ -375,6 +380,13 @@ impl Ranking {
             && (usable_count == 1 || usable_count == 0 && !self.topology.takes_turns(step.member))
     }
 
+    /// Returns whether this member may resign for slow rounds. After several others have, the cause is a slow quorum,
+    /// and each change adds to it. The payers of a substitute have no other working aggregator.
+    pub fn may_resign(&self, step: &Step) -> bool {
+        let mut early = self.iter_reachable(step, 0).take(MAX_DECLINING_POSITION + 1);
+        self.is_primary(step, step.member) && early.any(|it| it == step.member)
+    }
+
     /// Takes a certificate of `aggregator` for new batches of `payers` as evidence that they are using it.
     pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId, payers: &AccountSet) {
         let has_own_batch = payers.contains(step.member);
@@ -385,12 +397,17 @@ impl Ranking {
         {
             self.active.add_certificate(step.now_ms(), aggregator, payers.len(), has_own_batch);
         }
-        let censor_count = self.iter_failures(step).filter(|it| it.is_primary).count();
+        if !self.get_penalty(step, aggregator).is_late() {
+            return;
+        }
+        let is_distrusted = match self.is_primary(step, aggregator) {
+            true => self.iter_failures(step).filter(|it| it.is_primary).count() >= MAX_CENSOR_COUNT,
+            false => self.iter_failures(step).any(|it| it.censor == Some(aggregator)),
+        };
         let penalty = self.update_penalty(step, aggregator);
-        if penalty.is_late()
-            && penalty.return_count < MAX_RETURN_COUNT
+        if penalty.return_count < MAX_RETURN_COUNT
             && step.now_ms() >= penalty.return_ms
-            && (has_own_batch || censor_count < MAX_CENSOR_COUNT)
+            && (has_own_batch || !is_distrusted)
         {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
@@ -483,6 +500,16 @@ mod tests {
         ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
         ranking.mark_resigned(&step, members[0], u64::MAX);
         assert_eq!(ranking.select_aggregator(&step), members[12]);
+    }
+
+    #[test]
+    fn resignations_pass_a_turn_along_only_a_few_times() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        members.iter().for_each(|&member| ranking.mark_resigned(&step, member, u64::MAX));
+        assert_eq!(ranking.select_aggregator(&step), members[MAX_RESIGNATION_COUNT]);
     }
 
     #[test]

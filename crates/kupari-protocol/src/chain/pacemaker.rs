@@ -428,13 +428,6 @@ impl Pacemaker {
         }
     }
 
-    /// Returns whether a bundle of `payer_count` payers is small beside those that are being certified.
-    pub fn is_minor_bundle(&self, now_ms: u64, payer_count: usize) -> bool {
-        now_ms < self.serving_until_ms
-            && self.get_wave(now_ms).is_none()
-            && 3 * payer_count < self.busy_payer_count
-    }
-
     /// Returns whether an aggregator is likely to be bundling at every tick.
     pub fn is_ticking(&self, now_ms: u64) -> bool {
         now_ms < self.ticking_until_ms
