@@ -259,7 +259,9 @@ impl Ranking {
     }
 
     /// Returns the next one in the ranking. Only the first few accept batches, so those are tried again.
+    /// Returns `None` once every member that takes turns has been late.
     fn find_fallback(&self, step: &Step) -> Option<AccountId> {
+        self.iter_usable(step).next()?;
         self.iter_candidates(step).take(EXPECTED_COUNT - 1).min_by_key(|&member| {
             let penalty = self.get_penalty(step, member);
             (penalty.is_late() && member != step.member).then_some(penalty.return_ms)
