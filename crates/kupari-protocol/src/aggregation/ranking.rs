@@ -18,7 +18,7 @@
 //!
 //! # Why bad aggregators in a row cost one timeout
 //!
-//! A payer that has left the turn's primary follows the [active](active) aggregator with the most payers, and
+//! A payer that has left the turn's primary follows the [active] aggregator with the most payers, and
 //! takes the next one in the ranking only if there is none. So the first slot owner that certifies late batches
 //! becomes the **substitute** for the rest of the turn, and is the first choice if the next primary fails too.
 //! A resignation does not bring the payer back to the ranking, because the successor may be an accomplice.
