@@ -35,3 +35,6 @@ A table of every account's gateway would save those broadcasts, but would cost t
 
 `kupari-sim run --light-accounts 4 --light-nodes` passed 182 seeds, with 359 lost, 311 restored and 232 copied disks, and then 595 of 596 more.
 In seed 2450, a payee stayed with a gateway that dropped its queries for late details. It now changes its gateway after three retries.
+
+Later builds passed 163 of 163 and 317 of 318 seeds. Seed 5081 fails the progress check at `7c09ebc0`, with 3 of 10 members Byzantine: one light account's batches take 30 s or more, and nothing is lost.
+The suspected cause, which is not confirmed, is an aggregator that censors only forwarded batches, because a gateway does not count those against it.
