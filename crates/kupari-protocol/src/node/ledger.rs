@@ -28,6 +28,8 @@ pub(super) struct LedgerHealth {
     submission_error: Option<String>,
     /// The monotonic time at which the latest block arrived.
     block_arrival_ms: u64,
+    /// Whether the ledger has lost the latest view's block, and no block has arrived since.
+    pub(super) is_view_discarded: bool,
 }
 
 impl LedgerHealth {
@@ -84,6 +86,7 @@ impl<H: HistoryStore> Node<H> {
             return;
         }
         self.ledger_health.fetch_stall = None;
+        self.ledger_health.is_view_discarded = false;
         self.height_poller.retry_query();
         // The watcher compares the block with the committed state.
         self.apply_schedule.note_block();
@@ -132,6 +135,7 @@ impl<H: HistoryStore> Node<H> {
             LedgerLinkEvent::SubmissionFailed(error) => health.submission_error = Some(error),
             LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
             LedgerLinkEvent::CutRequired => {
+                health.is_view_discarded = true;
                 let checkpoints =
                     create_whole_checkpoints(&self.membership, self.get_watched_state());
                 self.effects.extend(checkpoints.into_iter().map(Effect::SubmitTransaction));
