@@ -15,7 +15,7 @@ The question was whether it costs an honest network anything, because early slot
 | With it | 275, 279, 293 | 699, 472, 632 | 2,808, 584, 1,039 | 8,305, 2,025, 2,933 |
 
 Three runs do not prove a difference, but the tail was worse in two. The merged build also failed `offline_payee_keeps_the_ids_beyond_its_locked_prefix` and `uneven_networks_recover_from_overload_and_outage`.
-The next step is to take the repair without the changes to the slots, and to measure each alone.
+[A later design](../decisions/repair-under-attack.md#the-second-design) takes the repair without the changes to the slots.
 
 ## The light node and its gateway (653b8dcd)
 
