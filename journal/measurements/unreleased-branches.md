@@ -1,6 +1,14 @@
-# Two designs that were built and left out
+# Designs that were built and left out
 
-Both commits are in this branch's history, through a merge that takes none of their changes.
+Each commit is in this branch's history, through a merge that takes none of its changes.
+
+| Commit | Has | Entry |
+|---|---|---|
+| 0c97e766 | A second batch per tick, other orders of shards, more parity, and the trace that compared them | [Busy machines](../decisions/busy-machines.md) |
+| f4ab779b | The other responses to congestion | [Congestion](../decisions/congestion.md) |
+| ea9b5781 | Payees that poll for hidden certificates | [Repair under attack](../decisions/repair-under-attack.md) |
+
+The two designs below were first left out, and later repaired and included.
 
 ## Repair under attack (5cf87a1c)
 
