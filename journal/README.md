@@ -120,6 +120,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Review of caveats and defaults](reviews/defaults-review.md)
 - [Known failures of other systems](reviews/failures-of-other-systems.md)
 - [Independent test of the feed's totals, the interval clock and the requeue](reviews/feed-clock-and-replication.md)
+- [Final check of version 8](reviews/final-check.md)
 - [The independent check](reviews/independent-check.md)
 - [Independent test of the ledger's mirror and restore](reviews/ledger-mirror.md)
 - [Review of the code against its libraries](reviews/library-review.md)
