@@ -98,6 +98,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
 - [What the new fault handling costs](measurements/cost-of-fault-handling.md)
 - [What a bundle costs a node](measurements/cost-per-bundle.md)
+- [The final runs of version 8](measurements/final-figures.md)
 - [The size of the history](measurements/history-size.md)
 - [Losing the ledger's disk at peak load](measurements/ledger-disk-loss-at-peak.md)
 - [Light accounts at full size](measurements/light-accounts-at-scale.md)
@@ -112,7 +113,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Finality of the pipelined data plane on many machines](measurements/pipelined-finality.md)
 - [The soak test](measurements/soak.md)
 - [Throughput: the busiest payer, and bytes per payment](measurements/throughput.md)
-- [Two designs that were built and left out](measurements/unreleased-branches.md)
+- [Designs that were built and left out](measurements/unreleased-branches.md)
 
 ## Reviews
 

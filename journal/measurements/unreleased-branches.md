@@ -6,6 +6,7 @@ Each commit is in this branch's history, through a merge that takes none of its 
 |---|---|---|
 | 0c97e766 | A second batch per tick, other orders of shards, more parity, and the trace that compared them | [Busy machines](../decisions/busy-machines.md) |
 | f4ab779b | The other responses to congestion | [Congestion](../decisions/congestion.md) |
+| f21c846b | Compact copies of bundles on one machine | [Shared cores](../decisions/shared-cores.md) |
 | ea9b5781 | Payees that poll for hidden certificates | [Repair under attack](../decisions/repair-under-attack.md) |
 
 The two designs below were first left out, and later repaired and included.
