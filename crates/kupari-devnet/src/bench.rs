@@ -160,6 +160,22 @@ async fn run_session<T>(
     completion::record_final_state(&session, options.should_settle).await?;
     let resources = monitor.finish().await?;
     let history = session.take_history();
+    if let Ok(path) = std::env::var("DUMP") {
+        let start_us = (std::time::UNIX_EPOCH.elapsed()? - session.start.elapsed()).as_micros() as u64;
+        let (mut bytes, payments) = (Vec::new(), history.workload.payments());
+        let step = (payments.len() / 700_000 + 1) as u32;
+        for arrival in history.members.iter().flat_map(|it| &it.arrivals) {
+            if let crate::history::Origin::Workload(index) = arrival.origin && index % step == 0 {
+                let payment = &payments[index as usize];
+                bytes.extend(payment.payer.to_le_bytes());
+                bytes.extend(payment.payee.to_le_bytes());
+                bytes.extend((arrival.sequence as u32).to_le_bytes());
+                bytes.extend((((start_us + payment.offset_us) / 500) as u32).to_le_bytes());
+                bytes.extend((((start_us + arrival.time_us) / 500) as u32).to_le_bytes());
+            }
+        }
+        std::fs::write(path, bytes)?;
+    }
     let groups = match &devnet.options().layout {
         _ if options.groups.is_empty() && !devnet.get_light_indexes().is_empty() => {
             let light_indexes = devnet.get_light_indexes();

@@ -92,6 +92,7 @@ impl Aggregation {
             self.pacemaker.handle_commit(step.now_ms() - endorsed_ms);
             step.stage_times.add_time("endorsement", step.now_ms() - endorsed_ms);
         }
+        crate::experiment::trace(9, crate::experiment::id(&root), 0, 0);
         let plan = self.find_plan(step, aggregator).unwrap_or_default();
         let group = plan.find_group(step.member);
         let is_delegated = plan.is_delegated && group.is_some();

@@ -194,6 +194,7 @@ impl Payer {
     fn sign_pending_headers(&mut self, step: &mut Step, signed_count: usize) {
         let unsigned = step.state().outbox().pending()[signed_count..].iter();
         for header in Vec::from_iter(unsigned.map(|pending| pending.header.clone())) {
+            crate::experiment::trace(1, header.index as u32, header.sequence_count as u64, header.first_sequence);
             let permit = self.session.permit_header(&header);
             step.after_commit(Action::Sign(
                 permit.expect("the header is inherited or in the session"),

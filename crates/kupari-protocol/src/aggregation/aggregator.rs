@@ -114,6 +114,7 @@ impl Aggregator {
     ) -> Result<(), InvalidData> {
         check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
+        crate::experiment::trace(3, index as u32, payer.0 as u64, 0);
         match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
             Validation::Conflict(other) => chain.check_double_spend(step, &other, batch.signed()),
@@ -393,6 +394,7 @@ impl Aggregator {
         if !self.ticker.poll_tick(step) {
             return Vec::new();
         }
+        self.ticker.trace_tick(step.now_ms());
         let is_excluded = |payer| {
             self.suspects.is_excluded(payer, step.now_ms())
                 || chain.has_conflicting_headers(step, payer)
@@ -433,6 +435,7 @@ impl Aggregator {
     ) {
         let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
         let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
+        crate::experiment::trace(4, crate::experiment::id(&round.root), round.bundle.batches.len() as u64, round.bundle.estimate_size() as u64);
         self.delegation.start_round(round.root);
         // A repeated bundle keeps the shares that it has.
         if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {

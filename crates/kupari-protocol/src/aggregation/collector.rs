@@ -154,6 +154,7 @@ impl Collector {
             |it: &mut Collection| Some((it.aggregator, it.advance(step, relay)?));
         let formed = Vec::from_iter(self.collections.iter_mut().filter_map(advance_collection));
         for (aggregator, certificate) in &formed {
+            crate::experiment::trace(12, crate::experiment::id(&certificate.root), 0, 0);
             self.publish_certificate(step, ranking, *aggregator, certificate);
         }
         formed.into_iter().map(|(_, certificate)| certificate).collect()

@@ -97,7 +97,10 @@ impl Endorser {
         batches.iter().try_for_each(|batch| check_payees(batch))?;
         self.received_counts.add_units(step.now_ms(), aggregator, 1);
         let deferral_ms = received_ms + pacemaker.get_deferral_delay_ms();
-        self.hold_bundle(HeldBundle::new(step, aggregator, bundle, received_ms, deferral_ms));
+        let own = bundle.batches.iter().rfind(|it| it.header().payer == step.member).map_or(0, |it| it.header().index);
+        let held = HeldBundle::new(step, aggregator, bundle, received_ms, deferral_ms);
+        crate::experiment::trace(7, crate::experiment::id(&held.tree.root()), 0, own);
+        self.hold_bundle(held);
         Ok(())
     }
 
@@ -300,6 +303,7 @@ impl Endorser {
         if let Err(InvalidData(reason)) = held.examine(step, chain, is_expected) {
             step.ban(held.aggregator, reason);
         }
+        crate::experiment::trace(8, crate::experiment::id(&held.tree.root()), 0, 0);
         let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;
         self.next_turn_ms[held.aggregator.index()] =
             if held.aggregator == ranking.select_aggregator(step) {

@@ -145,7 +145,7 @@ impl Aggregation {
                     return Ok(outcome.map(AggregationEvent::Certified));
                 }
             }
-            AggregationMessage::Resign => self.ranking.mark_resigned(step, from),
+            AggregationMessage::Resign => { if from == step.member { crate::experiment::trace(13, 0, 0, 0); } self.ranking.mark_resigned(step, from) }
             AggregationMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
             }
@@ -232,6 +232,7 @@ impl Aggregation {
         let certified =
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
+        crate::experiment::trace(11, crate::experiment::id(&certificate.root), 0, 0);
         self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
         self.ranking.handle_certificate(step, aggregator);
         let (payer_count, round_ms) =

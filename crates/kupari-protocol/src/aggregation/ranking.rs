@@ -193,6 +193,7 @@ impl Ranking {
     }
 
     pub fn mark_late(&mut self, step: &Step, member: AccountId) {
+        crate::experiment::trace(14, 0, member.0 as u64, 0);
         tracing::debug!(aggregator = member.0, "an aggregator is late");
         // In an outage every aggregator is late.
         let has_recent_certificate =

@@ -309,6 +309,7 @@ impl Relay {
 
     /// Adds `announced`, in place of an equal notice and of its aggregator's oldest ones.
     fn await_bundle(&mut self, step: &Step, mut announced: Announced) {
+        crate::experiment::trace(6, crate::experiment::id(&announced.notice.root), 0, 0);
         let now_ms = step.now_ms();
         announced.certificate =
             self.early_certificates.take(announced.aggregator, &announced.notice.root);

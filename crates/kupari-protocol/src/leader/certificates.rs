@@ -17,11 +17,16 @@ pub(super) struct CertificateQueue {
     messages: VecDeque<(AccountId, PeerMessage)>,
     /// Whether the running task is for the first message.
     is_verifying: bool,
+    traced: u32,
 }
 
 impl Leader {
     /// Takes a `message` with a certificate, which is within its size bound.
     pub(super) fn queue_certificate(&mut self, from: AccountId, message: PeerMessage) {
+        if let PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, .. } | AggregationMessage::CollectedCertificate { certificate, .. }) = &message && self.certificates.traced != crate::experiment::id(&certificate.root) {
+            self.certificates.traced = crate::experiment::id(&certificate.root);
+            crate::experiment::trace(10, self.certificates.traced, from.0 as u64, 0);
+        }
         self.certificates.messages.push_back((from, message));
         if self.certificates.messages.len() > MAX_QUEUED_COUNT {
             self.dispatch_first_certificate();

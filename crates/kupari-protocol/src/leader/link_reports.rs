@@ -23,6 +23,7 @@ impl Leader {
     /// Like [`Self::set_round_trips`], and publishes this member's report if it is due.
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
         self.set_round_trips(round_trips_ms);
+        crate::experiment::trace(0, self.step.member.0, self.aggregation.pacemaker.get_round_ms(), self.aggregation.pacemaker.get_interval_ms() + 10000 * self.aggregation.pacemaker.is_congested() as u64);
         let step = &mut self.step;
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.

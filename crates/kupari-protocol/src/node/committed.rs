@@ -56,6 +56,7 @@ impl<H: HistoryStore> Node<H> {
                     self.committed.apply_payload(&entry.payload, sink)?;
                 }
             }
+            if self.leader.is_some() && !entries.is_empty() { crate::experiment::trace(18, 0, 0, 0); }
             for entry in entries.drain(..).map(Arc::new) {
                 self.history.append(entry.clone())?;
                 self.leader.iter_mut().for_each(|leader| leader.note_history_entry(&entry));

@@ -166,6 +166,7 @@ impl Submitter {
             let first_index = self.batches.first().unwrap_or(&batch).header().index;
             primary.unanswered.retain(|&(index, _)| index >= first_index);
             primary.unanswered.extend(due_ms.map(|due_ms| (batch.header().index, due_ms)));
+            crate::experiment::trace(2, batch.header().index as u32, primary.aggregator.0 as u64, 0);
             step.send(primary.aggregator, AggregationMessage::Submit(batch.clone()));
         }
         self.batches.push(batch);

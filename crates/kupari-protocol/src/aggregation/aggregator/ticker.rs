@@ -134,6 +134,10 @@ impl Ticker {
         Some(TickReport { received_ms: now_ms as u32, wait_ms, interval_ms })
     }
 
+    pub fn trace_tick(&self, now_ms: u64) {
+        crate::experiment::trace(5, 0, now_ms - self.tick_ms.unwrap_or(0), self.interval_ms);
+    }
+
     pub fn poll_tick(&self, step: &mut Step) -> bool {
         self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms))
     }

@@ -291,6 +291,7 @@ impl Announced {
             && step.poll_deadline(self.next_fetch_ms.max(fetch_limit.get_ready_ms()))
         {
             self.fetch_count += 1;
+            crate::experiment::trace(15, crate::experiment::id(&self.notice.root), 0, 0);
             tracing::debug!(attempt = self.fetch_count, is_lossy, "fetching a late bundle");
             let (request, per_mille) = self.create_request();
             fetch_limit.charge_units(step.now_ms(), per_mille);

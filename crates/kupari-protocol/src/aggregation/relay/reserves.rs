@@ -59,6 +59,7 @@ impl Reserve {
         let plan = Plan::new(member_count, layout.payload_bytes as usize);
         let eager_count = task.shards.partition_point(|it| !plan.is_reserve(it.proof.leaf_index));
         let reserves = task.shards.split_off(eager_count);
+        if eager_count > 0 { crate::experiment::trace(17, crate::experiment::id(&notice.root), 0, 0); }
         forward_task(step, &plan, aggregator, notice, &task);
         (!reserves.is_empty()).then(|| Self {
             aggregator,
@@ -94,6 +95,7 @@ impl Reserve {
                 return true;
             }
             tracing::debug!(index, deficit, "forwarding a reserve shard");
+            crate::experiment::trace(16, crate::experiment::id(&self.notice.root), 0, 0);
             let later = self.task.shards.split_off(1);
             forward_task(step, &self.plan, self.aggregator, &self.notice, &self.task);
             self.task.shards = later;

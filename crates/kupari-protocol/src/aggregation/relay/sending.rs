@@ -151,6 +151,7 @@ impl Relay {
             };
             step.send(member, message);
         }
+        crate::experiment::trace(19, crate::experiment::id(&notice.root), (groups.len() * 100) as u64 + plan.data_count as u64, payload.len() as u64);
         let nonce = step.rng.random();
         if self.burst_meter.start_test(step.now_ms(), topology, &last_relays, burst_bytes, nonce) {
             last_relays.iter().for_each(|&relay| step.send(relay, AggregationMessage::Echo(nonce)));
