@@ -248,7 +248,7 @@ impl Aggregation {
             self.pacemaker.handle_round(aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
-            if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
+            if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms()) && crate::experiment::get("resign") != Some(0)
             {
                 step.broadcast(AggregationMessage::Resign);
             }

@@ -212,6 +212,7 @@ impl Pacemaker {
 
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
+        if let Some(ms) = crate::experiment::get("interval") { return ms; }
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
         let base_ms = self.min_interval_ms.max(distant_ms);

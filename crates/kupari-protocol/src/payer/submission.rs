@@ -133,7 +133,13 @@ impl Submitter {
             let earliest_ms = (now_ms + 1).max(self.built_ms + interval_ms / 3);
             self.ticks.find_build_time_ms(earliest_ms).unwrap_or(self.built_ms + interval_ms)
         });
-        let is_due = is_idle || step.poll_deadline(build_ms);
+        let mut is_due = is_idle || step.poll_deadline(build_ms);
+        if let Some(margin_ms) = crate::experiment::get("second") && self.backup.is_none()
+            && let Some(second_ms) = self.ticks.find_time_ms((now_ms - 4).max(self.built_ms + 10), Some(margin_ms))
+            && step.state().outbox().queue().len() as u64 >= crate::experiment::get("count").unwrap_or(2)
+        {
+            is_due |= step.poll_deadline(second_ms);
+        }
         if is_due {
             (self.build_ms, self.due_ms) = (None, Some(now_ms));
         }

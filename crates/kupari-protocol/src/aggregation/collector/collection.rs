@@ -91,7 +91,7 @@ impl Collection {
             QUICK_SUM_INTERVALS_MS.get(self.sum_count).filter(|_| is_sum_due)
         {
             // Any pairing check follows in a later step, after the sum has left.
-            self.send_sums(step, interval_ms);
+            self.send_sums(step, crate::experiment::get("sums").unwrap_or(interval_ms));
             step.wake_at(0);
             return None;
         }

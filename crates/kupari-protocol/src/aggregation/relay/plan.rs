@@ -41,7 +41,7 @@ fn compute_data_count(payload_bytes: usize) -> usize {
         return MAX_DATA_COUNT;
     }
     let least_bytes = payload_bytes.div_ceil(USUAL_MAX_DATA_COUNT) + SHARD_OVERHEAD_BYTES;
-    let segment_count = least_bytes.div_ceil(SEGMENT_BYTES).max(MIN_SEGMENT_COUNT);
+    let segment_count = least_bytes.div_ceil(SEGMENT_BYTES).max(crate::experiment::get("segments").map_or(MIN_SEGMENT_COUNT, |it| it as usize));
     let shard_bytes = segment_count * SEGMENT_BYTES - SHARD_OVERHEAD_BYTES;
     payload_bytes.div_ceil(shard_bytes.min(MAX_SMALL_SHARD_BYTES)).max(MIN_DATA_COUNT)
 }
@@ -55,8 +55,10 @@ impl Plan {
         let data_count = compute_data_count(payload_bytes).min(max_data_count);
         let total_count = (data_count + data_count / 2 + 4).min(2 * max_data_count);
         let eager_count = data_count + data_count.div_ceil(DATA_SHARDS_PER_EAGER_PARITY);
+        let eager_count = (eager_count + crate::experiment::get("parity").unwrap_or(0) as usize).min(total_count);
         let relay_weight = if payload_bytes <= MAX_LIGHT_PAYLOAD_BYTES { 2 } else { 1 };
         let group_count = (relay_weight * member_count / total_count).isqrt().max(1);
+        let group_count = crate::experiment::get("groups").map_or(group_count, |it| it as usize);
         Self {
             data_count: data_count as u8,
             eager_count: eager_count as u8,

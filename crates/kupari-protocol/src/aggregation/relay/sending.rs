@@ -138,6 +138,9 @@ impl Relay {
             Some(task) => (task.shards[0].proof.leaf_index, false),
             None => (u16::from(plan.eager_count) - 1, true),
         });
+        if crate::experiment::get("far") == Some(1) {
+            tasks.sort_by_key(|(member, task)| (task.as_ref().is_none_or(|it| plan.is_reserve(it.shards[0].proof.leaf_index)), topology.get_base_round_trip_ms(*member) < 30));
+        }
         let relays = tasks.iter().filter_map(|(member, task)| task.as_ref().and(Some(*member)));
         let last_relays = Vec::from_iter(relays.rev().take(ECHO_COUNT));
         let burst_bytes =

@@ -74,9 +74,14 @@ impl TickTracker {
 
     /// Returns the first time from `earliest_ms` on that is just in time for a tick, if the phase is known.
     pub fn find_build_time_ms(&self, earliest_ms: u64) -> Option<u64> {
+        self.find_time_ms(earliest_ms, crate::experiment::get("margin"))
+    }
+
+    pub fn find_time_ms(&self, earliest_ms: u64, fixed_ms: Option<u64>) -> Option<u64> {
         let Phase { build_us, interval_ms, reported_ms } = self.phase?;
         let margin_us =
             (MIN_MARGIN_US + DEVIATION_FACTOR * self.deviation_us).min(interval_ms as i64 * 500);
+        let margin_us = fixed_ms.map_or(margin_us, |ms| ms as i64 * 1_000);
         let build_ms = (build_us - margin_us).div_euclid(1_000);
         let delay_ms = (build_ms - earliest_ms as i64).rem_euclid(interval_ms as i64);
         (earliest_ms < reported_ms + MAX_AGE_INTERVAL_COUNT * interval_ms)
