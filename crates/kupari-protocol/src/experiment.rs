@@ -53,6 +53,26 @@ pub fn id(root: &kupari_types::Digest) -> u32 {
     u32::from_le_bytes([bytes[0], bytes[1], bytes[2], 0])
 }
 
+thread_local! { static COUNTS: RefCell<(u64, Vec<(&'static str, u8, u64)>)> = RefCell::default(); }
+
+pub fn count(name: &'static str, direction: u8, count: u64) {
+    COUNTS.with_borrow_mut(|(slot, counts)| {
+        let now = get_unix_us() / 250_000;
+        if std::mem::replace(slot, now) != now {
+            for (name, direction, count) in counts.drain(..) {
+                if count >= if name == "shard" { 50 } else if name == "remittances" { 60 } else { 15 } {
+                    let hash = name.bytes().fold(0_u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
+                    trace(21 + direction, hash, count, 0);
+                }
+            }
+        }
+        match counts.iter_mut().find(|it| it.0 == name && it.1 == direction) {
+            Some(entry) => entry.2 += count,
+            None => counts.push((name, direction, count)),
+        }
+    })
+}
+
 pub fn trace(kind: u8, id: u32, x: u64, y: u64) {
     STATE.with_borrow_mut(|state| {
         let Some(directory) = state.directory.get_or_insert_with(|| std::env::var("TRACE").ok()) else {
