@@ -147,8 +147,24 @@ impl Aggregation {
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
         let are_shards_late = self.relay.are_shards_late(step.now_ms());
         let congested = self.congestion.advance(step, are_shards_late);
-        self.pacemaker.set_congested(!congested.is_empty());
-        self.ranking.topology.congested = congested;
+        let is_suspect = self.relay.is_delay_suspected(step) && self.pacemaker.get_wave(step.now_ms()).is_none();
+        if let Some(busy) = self.congestion.advance_probe(step, &self.ranking.topology, is_suspect) {
+            let topology = &mut self.ranking.topology;
+            let neighbors = topology.list_neighbors(step.list_reachable_peers());
+            self.congestion.is_site_busy = 2 * neighbors.iter().filter(|&&it| busy.contains(it)).count() > neighbors.len();
+            topology.set_busy(busy);
+        }
+        use crate::tuning::get_switch;
+        let member_count = step.membership.committee.member_count();
+        let busy_count = self.ranking.topology.busy.len();
+        let is_congested = get_switch!("F_OLD", 0) > 0 && !congested.is_empty()
+            || busy_count * 100 > member_count * get_switch!("F_PACE", 8) as usize
+            || get_switch!("F_SITE", 0) == 1 && self.congestion.is_site_busy;
+        if is_congested != self.pacemaker.is_congested() { tracing::debug!(is_congested, busy_count, "pace"); }
+        self.pacemaker.set_congested(is_congested);
+        self.pacemaker.is_site_busy = get_switch!("F_SITE", 0) >= 2 && self.congestion.is_site_busy;
+        self.pacemaker.mild_interval_ms = if busy_count * 12 > member_count { get_switch!("F_MILD", 0) } else { 0 };
+        self.ranking.topology.congested = if get_switch!("F_OLD", 0) > 0 { congested } else { Default::default() };
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);

@@ -626,6 +626,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     fn begin_leading(&mut self, term: Term) -> Result {
+        tracing::debug!(connected = self.uplink.connected.len(), "begin leading");
         self.apply_committed()?;
         let mut inherited_history = Vec::new();
         let mut state =

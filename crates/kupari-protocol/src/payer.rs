@@ -48,6 +48,7 @@ pub(crate) struct Payer {
     signing: Option<Header>,
     pub submitter: Submitter,
     session: Session,
+    trace_count: u32,
     pub session_tag: SessionTag,
 }
 
@@ -78,6 +79,7 @@ impl Payer {
         };
         let (list, remittances) = batch_builder.take_parts(pending);
         let index = signed.header.index;
+        if self.trace_count < 24 { self.trace_count += 1; tracing::debug!(index, head = step.state().cut().get_index(step.member), is_skip = signed.header.is_skip(), count = signed.header.sequence_count, aggregator = ranking.select_aggregator(step).0, "signed"); }
         self.signing.take_if(|header| *header == signed.header);
         self.submitter.submit_batch(step, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {

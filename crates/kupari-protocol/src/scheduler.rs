@@ -217,6 +217,7 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
             }
             // A peer can hide a queue by faking a long path. The median cannot be faked, but is older.
             let delay_ms = round_trip.get_queueing_delay_ms().max(self.uplink_delay_ms / 2);
+            if byte_count > 0 && state.get_repair_bytes() > 0 { tracing::debug!(byte_count, delay_ms, queued = state.get_repair_bytes(), "repair ack"); }
             state.credit.return_bytes(now_ms, byte_count, delay_ms, state.get_repair_bytes());
             if state.get_repair_bytes() == 0 && !self.grant_queue.is_empty() {
                 self.released_bytes += state.credit.release_bytes(delay_ms);

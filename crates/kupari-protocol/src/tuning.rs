@@ -4,6 +4,14 @@ use kupari_replication::Timeouts;
 use kupari_types::ledger::{FormatVersion, NEWEST_FORMAT_VERSION};
 use kupari_types::{MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS};
 
+macro_rules! get_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
+    }};
+}
+pub(crate) use get_switch;
+
 /// A node's timeouts and size limits. The simulator shrinks them to reach rare paths.
 #[derive(Clone, Debug)]
 pub struct Tuning {

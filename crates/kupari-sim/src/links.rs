@@ -278,6 +278,22 @@ mod tests {
     }
 
     #[test]
+    fn repair_experiment() {
+        for kbit_s in [500, 1_000, 1_500, 2_000, 3_000, 10_000] {
+            for (round_trip_ms, jitter_ms) in [(80, 0), (280, 0), (280, 40)] {
+                let path = Path { round_trip_ms, jitter_ms, machine_kbit_s: Some(kbit_s), ..Path::default() };
+                let mut links = Links::new(NetworkShape::new(&[0, 1], |_, _| path), &[0, 1], 0);
+                links.connect_hosts(0, 1);
+                while links.poll_output(5_000).is_some() {}
+                let traffic = Traffic { class: Class::Repair, ..Traffic::ORDERED };
+                links.send_message([0, 1], traffic, 400_000, 0);
+                while !matches!(links.poll_output(60_000), Some(LinkOutput::Message { .. }) | None) {}
+                println!("{kbit_s} {round_trip_ms} {jitter_ms}: {} ms, ideal {}", links.now_ms() - 5_000, 3_200_000 / kbit_s);
+            }
+        }
+    }
+
+    #[test]
     fn transfer_time_follows_distance_bandwidth_and_loss() {
         let path = Path { round_trip_ms: 80, ..Path::default() };
         assert_eq!(list_arrivals_ms(path, 1, 100), [40]);

@@ -6,6 +6,7 @@
 
 mod attacks;
 mod cpu;
+mod followers;
 mod runs;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
 use self::cpu::{Cores, SYNC_US, compute_step_us};
+use self::followers::Siblings;
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::traffic::TrafficSample;
 use self::workload::{Finality, Payment, Workload};
@@ -51,6 +53,7 @@ type MessageRewriter = Box<dyn FnMut(usize, usize, PeerMessage) -> Option<PeerMe
 
 struct Member {
     node: Node<MemoryHistory>,
+    siblings: Siblings,
     inbox: Vec<Input>,
     deadline_ms: u64,
     write_count: u64,
@@ -66,6 +69,13 @@ struct Member {
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
+}
+
+impl Member {
+    fn push_to_all_nodes(&mut self, input: Input) {
+        self.siblings.copy_input(&input);
+        self.inbox.push(input);
+    }
 }
 
 /// Work of the member with this index.
@@ -99,7 +109,12 @@ struct LoadSimulation {
 impl LoadSimulation {
     /// Starts the members, and runs without load until they have opened their chains and measured
     /// their links.
-    fn start(mut config: Config, shape: NetworkShape) -> Self {
+    fn start(config: Config, shape: NetworkShape) -> Self {
+        Self::start_with_trios(config, shape, &[])
+    }
+
+    /// Like [`Self::start`], and the members at `trio_indexes` have two followers each.
+    fn start_with_trios(mut config: Config, shape: NetworkShape, trio_indexes: &[usize]) -> Self {
         let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
@@ -109,13 +124,20 @@ impl LoadSimulation {
         let (membership, mut rng) =
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
         let create_member = |member: AccountId| {
-            let (seed, tuning) = (rng.random(), config.tuning.clone());
-            let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
-            let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
-            let node = Node::new(options, membership.clone(), signer, log, history, create_time(0));
+            let replicas = if trio_indexes.contains(&member.index()) { 0..3 } else { 0..1 };
+            let create_node = |replica| {
+                let (seed, tuning) = (rng.random(), config.tuning.clone());
+                let replicas = replicas.clone().collect();
+                let options = NodeOptions { member, replica, replicas, seed, tuning };
+                let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
+                Node::new(options, membership.clone(), signer, log, history, create_time(0))
+                    .expect("an empty disk is valid")
+            };
+            let (mut nodes, mut inbox) = (Vec::from_iter(replicas.clone().map(create_node)), Vec::new());
             Member {
-                node: node.expect("an empty disk is valid"),
-                inbox: Vec::new(),
+                node: nodes.remove(0),
+                siblings: Siblings::new(nodes, &mut inbox),
+                inbox,
                 deadline_ms: 0,
                 write_count: 0,
                 syncing_count: 0,
@@ -176,7 +198,7 @@ impl LoadSimulation {
         let is_connected = self.links.is_connected(first, second);
         for (local, remote) in [(first, second), (second, first)] {
             let member = AccountId(remote as u32);
-            self.members[local].inbox.push(Input::PeerLink { member, is_connected });
+            self.members[local].push_to_all_nodes(Input::PeerLink { member, is_connected });
         }
     }
 
@@ -189,7 +211,7 @@ impl LoadSimulation {
                 let signature = sign_view(&self.membership, &view);
                 let input =
                     Input::LedgerUpdate(LedgerUpdate { view, signature, entries: Vec::new() });
-                self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
+                self.members.iter_mut().for_each(|member| member.push_to_all_nodes(input.clone()));
             }
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
@@ -206,6 +228,7 @@ impl LoadSimulation {
         }
         while let Some(output) = self.links.poll_output(self.now_ms) {
             match output {
+                LinkOutput::Message { from, to, .. } if self.is_sent_to_failed_leader(from, to) => {}
                 LinkOutput::Message { from, to, payload: message } => {
                     let from = AccountId(from as u32);
                     self.members[to].inbox.push(Input::PeerMessage { from, message });
@@ -213,7 +236,7 @@ impl LoadSimulation {
                 LinkOutput::RoundTrips { host, round_trips_ms } => {
                     let by_peer =
                         round_trips_ms.into_iter().map(|(peer, ms)| (AccountId(peer as u32), ms));
-                    self.members[host].inbox.push(Input::RoundTrips(by_peer.collect()));
+                    self.members[host].push_to_all_nodes(Input::RoundTrips(by_peer.collect()));
                 }
                 LinkOutput::Reconnected(hosts) => self.report_link(hosts),
             }
@@ -224,6 +247,7 @@ impl LoadSimulation {
         for (payer, payments) in
             self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
         {
+            self.members[payer].siblings.note_call(self.now_ms, &payments);
             self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
             self.send_request(payer, Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 }));
         }
@@ -246,7 +270,10 @@ impl LoadSimulation {
     /// Runs the jobs that start within this millisecond.
     fn run_members(&mut self) {
         self.finish_steps();
-        (0..self.members.len()).for_each(|index| self.schedule_jobs(index));
+        for index in 0..self.members.len() {
+            self.run_followers(index);
+            self.schedule_jobs(index);
+        }
         while let Some(job) = self.cores.pop_job(self.now_ms) {
             match job {
                 Job::Step(index) => self.start_step(index),
@@ -258,6 +285,9 @@ impl LoadSimulation {
 
     fn schedule_jobs(&mut self, index: usize) {
         let member = &mut self.members[index];
+        if member.siblings.has_leader_failed {
+            return member.inbox.clear();
+        }
         if !member.is_scheduled && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms) {
             member.is_scheduled = true;
             self.cores.run_queue.push_back(Job::Step(index));
@@ -346,7 +376,9 @@ impl LoadSimulation {
                     }
                 }
             }
-            // A member has no sibling, and a run ends before its first settlement.
+            Effect::SendSibling { to, message } => member.siblings.send_message(to, message),
+            Effect::StoreWitnessTable(_) => member.inbox.push(Input::WitnessTableStored),
+            // A run ends before its first settlement.
             _ => {}
         }
     }

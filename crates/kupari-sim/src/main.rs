@@ -152,6 +152,9 @@ fn main() -> ExitCode {
             result.is_ok()
         }
         Command::Load(options) => {
+            if std::env::var_os("F_TRACE").is_some() {
+                tracing_subscriber::fmt().with_max_level(Level::DEBUG).with_ansi(false).without_time().with_target(false).init();
+            }
             println!("{}", measure_load(&options, member_count.unwrap_or(300)).join("\n"));
             true
         }

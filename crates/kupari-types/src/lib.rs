@@ -46,7 +46,7 @@ pub use account_map::AccountMap;
 pub use account_set::AccountSet;
 pub use ancestors::{AncestorPeaks, AncestorProof, AncestorTree};
 pub use batch::{Batch, BatchError};
-pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
+pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head, PackedBatches};
 pub use chain_tip::{ChainTip, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES};
 pub use compact_batch::{CompactBatch, StoredBatch};
 pub use currency::{Currency, CurrencySyntaxError};

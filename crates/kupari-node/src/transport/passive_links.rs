@@ -57,7 +57,7 @@ impl Transport {
     pub(super) fn draw_passive_delay(&self, endpoint: Endpoint) -> Duration {
         let is_urgent = matches!(endpoint, Endpoint::Sibling(_))
             || self.connector.handshaker.lock_policy().is_active();
-        let period = DIAL_PERIOD_PER_MEMBER * self.addresses.len() as u32;
+        let period = std::env::var("F_DIAL").map_or(DIAL_PERIOD_PER_MEMBER, |it| Duration::from_millis(it.parse().unwrap())) * self.addresses.len() as u32;
         if is_urgent { Duration::ZERO } else { period.mul_f64(rand::random()) }
     }
 

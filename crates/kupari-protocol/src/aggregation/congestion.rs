@@ -7,6 +7,11 @@
 //!
 //! Byzantine members can cause that falsely. The congested pace is fixed, so they cannot slow it further.
 
+mod probe;
+
+use self::probe::QueueProbe;
+use super::topology::Topology;
+use crate::tuning::get_switch;
 use std::collections::BTreeMap;
 
 use kupari_types::{AccountId, MemberSet};
@@ -28,12 +33,49 @@ pub(crate) struct Congestion {
     expiry_times_ms: BTreeMap<AccountId, u64>,
     next_expiry_ms: u64,
     next_signal_ms: u64,
+    busy_until_ms: BTreeMap<AccountId, u64>,
+    next_busy_change_ms: u64,
+    probe: Option<QueueProbe>,
+    next_probe_ms: u64,
+    has_busy_neighbor: bool,
+    pub is_site_busy: bool,
 }
 
 impl Congestion {
     pub fn new(step: &Step) -> Self {
         let next_signal_ms = step.now_ms() + STARTUP_MS;
-        Self { expiry_times_ms: BTreeMap::new(), next_expiry_ms: 0, next_signal_ms }
+        Self { expiry_times_ms: BTreeMap::new(), next_expiry_ms: 0, next_signal_ms, busy_until_ms: BTreeMap::new(), next_busy_change_ms: u64::MAX, probe: None, next_probe_ms: next_signal_ms, has_busy_neighbor: false, is_site_busy: false }
+    }
+
+    pub fn handle_busy_link(&mut self, step: &Step, topology: &Topology, member: AccountId) {
+        self.busy_until_ms.insert(member, step.now_ms() + get_switch!("F_LIFE", 20_000));
+        self.next_busy_change_ms = 0;
+        self.has_busy_neighbor |= u64::from(topology.get_base_round_trip_ms(member)) <= topology.get_neighbor_distance_ms();
+    }
+
+    pub fn handle_reply(&mut self, now_ms: u64, peer: AccountId, nonce: u64) {
+        self.probe.iter_mut().for_each(|probe| probe.handle_reply(now_ms, peer, nonce));
+    }
+
+    /// Returns the members with busy links, if those have changed.
+    pub fn advance_probe(&mut self, step: &mut Step, topology: &Topology, is_suspect: bool) -> Option<MemberSet> {
+        let now_ms = step.now_ms();
+        if self.probe.is_none() && now_ms >= self.next_probe_ms && (std::mem::take(&mut self.has_busy_neighbor) || is_suspect) && get_switch!("F_PROBE", 1) > 0 {
+            self.probe = Some(QueueProbe::new(step, topology));
+        }
+        if let Some(has_queue) = self.probe.as_mut().and_then(|probe| probe.advance(step, topology)) {
+            self.probe = None;
+            self.next_probe_ms = now_ms + if has_queue { get_switch!("F_LIFE", 20_000) / 4 } else { 200 };
+            if has_queue {
+                tracing::debug!("signalling a busy link");
+                step.broadcast(AggregationMessage::LinkBusy);
+            }
+        }
+        (now_ms >= self.next_busy_change_ms).then(|| {
+            self.busy_until_ms.retain(|_, until_ms| now_ms < *until_ms);
+            self.next_busy_change_ms = self.busy_until_ms.values().min().copied().unwrap_or(u64::MAX);
+            self.busy_until_ms.keys().copied().collect()
+        })
     }
 
     pub fn handle_signal(&mut self, now_ms: u64, member: AccountId) {

@@ -87,11 +87,13 @@ impl Aggregation {
                 return Ok(is_new.then_some(AggregationEvent::Announced(signed.aggregator)));
             }
             AggregationMessage::Congested => self.congestion.handle_signal(step.now_ms(), from),
+            AggregationMessage::LinkBusy => self.congestion.handle_busy_link(step, &self.ranking.topology, from),
             AggregationMessage::Echo(nonce) => {
                 step.send(from, AggregationMessage::EchoReply(nonce))
             }
             AggregationMessage::EchoReply(nonce) => {
                 self.relay.burst_meter.handle_reply(step.now_ms(), from, nonce);
+                self.congestion.handle_reply(step.now_ms(), from, nonce);
             }
             AggregationMessage::MissingShards { digest, mask } => {
                 self.relay.handle_missing_shards(step.now_ms(), from, &digest, mask);

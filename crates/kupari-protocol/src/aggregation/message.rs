@@ -108,6 +108,8 @@ define_tagged_enum! {
         FetchNotice(Digest) = 85,
         /// Says that shards reach the sender late.
         Congested = 86,
+        /// Says that packets queue on the sender's link.
+        LinkBusy = 107,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
             /// The root of the bundle.
@@ -173,6 +175,7 @@ impl MessageLimits for AggregationMessage {
             Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),
             Self::FetchShards { .. } => ("fetch_shards", Control, ROUND_LIFETIME_MS),
             Self::Congested => ("congested", Control, ROUND_LIFETIME_MS),
+            Self::LinkBusy => ("link_busy", Control, ROUND_LIFETIME_MS),
             Self::FetchNotice(_) => ("fetch_notice", Control, ROUND_LIFETIME_MS),
             Self::RepairShards { .. } => ("repair_shards", Repair, COPY_LIFETIME_MS),
             Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
@@ -219,7 +222,7 @@ impl MessageLimits for AggregationMessage {
             Self::LinkReport { .. } | Self::Collectors(_) => (list_bytes, Linear),
             // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
             Self::PartialSum(_) => (0, Paced),
-            Self::Congested | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
+            Self::Congested | Self::LinkBusy | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
             // Affects only what the sender gets.
             Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign => (0, Linear),
         };

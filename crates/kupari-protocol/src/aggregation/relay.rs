@@ -125,6 +125,16 @@ impl Relay {
         self.loss_meter.are_shards_late(now_ms)
     }
 
+    /// Returns whether a bundle to or from this member is slower than a clear link explains.
+    pub fn is_delay_suspected(&self, step: &mut Step) -> bool {
+        let is_late = |awaited: &Announced| {
+            awaited.is_expected
+                && awaited.is_collecting()
+                && (awaited.notice_ms + 2 * awaited.forwarding_ms..awaited.notice_ms + 1_000).contains(&step.now_ms())
+        };
+        self.awaited.iter().any(is_late) || self.burst_meter.has_slow_burst(step.now_ms())
+    }
+
     pub fn note_signers(&mut self, signers: &MemberSet) {
         self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
         self.recent_signers.push_front(signers.clone());

@@ -47,6 +47,9 @@ pub(crate) struct Topology {
     good_count: usize,
     /// The members that have signalled congestion, while the network is congested.
     pub congested: MemberSet,
+    pub busy: MemberSet,
+    /// Whether enough others can take the turns of those.
+    can_skip_busy: bool,
 }
 
 /// The reachable peers, as sources of repair.
@@ -91,7 +94,32 @@ impl Topology {
             reports: vec![None; member_count],
             good_count: member_count,
             congested: MemberSet::default(),
+            busy: MemberSet::default(),
+            can_skip_busy: false,
         }
+    }
+
+    pub fn set_busy(&mut self, busy: MemberSet) {
+        (self.busy, self.can_skip_busy) = (busy, false);
+        let members = (0..self.reports.len() as u32).map(AccountId);
+        let count = members.filter(|&it| self.takes_turns(it) && !self.busy.contains(it)).count();
+        self.can_skip_busy = 6 * count >= self.reports.len();
+    }
+
+    /// Returns the round trip, without queueing delay, within which a peer is in this member's site.
+    pub fn get_neighbor_distance_ms(&self) -> u64 {
+        let bases = self.min_distances.iter().filter_map(|periods| periods.iter().flatten().min());
+        let mut bases = Vec::from_iter(bases.map(|distance| distance.as_ms()));
+        let Some(last_index) = bases.len().checked_sub(1) else { return 0 };
+        let base_ms = *bases.select_nth_unstable(last_index.min(MIN_NEAR_PEER_COUNT - 1)).1;
+        u64::from(base_ms * 3 / 2 + DISTANCE_TOLERANCE_MS)
+    }
+
+    /// Returns those of `peers` that are in this member's site.
+    pub fn list_neighbors(&self, mut peers: Vec<AccountId>) -> Vec<AccountId> {
+        let distances_ms = 1..=self.get_neighbor_distance_ms();
+        peers.retain(|&peer| distances_ms.contains(&self.get_base_round_trip_ms(peer).into()));
+        peers
     }
 
     pub fn set_round_trip(&mut self, peer: AccountId, round_trip_ms: u32) {
@@ -153,14 +181,14 @@ impl Topology {
     pub fn takes_turns(&self, member: AccountId) -> bool {
         let is_avoided =
             self.congested.contains(member) && 2 * self.congested.len() <= self.reports.len();
-        !is_avoided
+        !is_avoided && !(self.can_skip_busy && self.busy.contains(member))
             && (self.get_quality(member) == LinkQuality::Good
                 || 3 * self.good_count < self.reports.len())
     }
 
     /// Returns whether `member` reports bandwidth to spare for others.
     pub fn has_spare_bandwidth(&self, member: AccountId) -> bool {
-        self.get_report(member).is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
+        !self.busy.contains(member) && self.get_report(member).is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
     }
 
     /// Returns the larger of the round trips that `first` and `second` report for their link.

@@ -22,6 +22,7 @@ use crate::chain::apply::{CutChange, apply_bundle};
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::is_ahead_of_cut;
+use crate::catch_up::message::cut::MAX_UPDATE_BATCHES;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
 use crate::state::Recovery;
 use crate::step::Step;
@@ -34,8 +35,6 @@ pub(super) const MAX_PAGE_BYTES: usize = 6 << 20;
 /// An answer to a request for all batches is compact if it would have more than both of these.
 const FULL_BATCHES_PER_PAYER: usize = 6;
 const MIN_FULL_BATCH_COUNT: usize = 128;
-/// The most batches in an answer. Further payers get an entry.
-pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 /// How long the verification of an answer holds back the next request.
 const MAX_VERIFICATION_WAIT_MS: u64 = 1_000;
 
@@ -53,12 +52,30 @@ pub(crate) struct CutSync {
     verifying_until_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
     first_connected: MemberSet,
+    /// Whether this leader has applied a bundle of honest payers, and so has no gap before the live ones.
+    is_following: bool,
 }
 
 impl CutSync {
     pub fn handle_connected(&mut self, chain: &mut Chain, peer: AccountId) {
         if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
             chain.fetch_queue.push(peer, FetchReason::Unknown);
+        }
+    }
+
+    /// Notes that the member has applied a bundle of honest payers.
+    pub fn handle_applied_bundle(&mut self) {
+        if !self.is_following { tracing::debug!("following the bundles"); }
+        self.is_following = true;
+        self.requests.handle_applied_bundle();
+    }
+
+    /// Notes that an update of `peer` has advanced the cut. A new leader asks again at once: the shards
+    /// of the bundles that were in flight went to its predecessor, so waiting for them is useless.
+    pub fn handle_applied_update(&mut self, step: &Step, chain: &mut Chain, peer: AccountId) {
+        if !self.is_following && crate::tuning::get_switch!("F_POLL", 1) > 0 {
+            let _ = step;
+            chain.fetch_queue.push_front(peer, FetchReason::Unknown);
         }
     }
 
@@ -157,7 +174,7 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
     let count_retained =
         |&payer: &AccountId| chain.recent.iter_from(payer, request.indexes.get(payer) + 1).len();
     let payer_count = payers.len().max(step.membership.registry.account_count());
-    let max_count = (FULL_BATCHES_PER_PAYER * payer_count).max(MIN_FULL_BATCH_COUNT);
+    let max_count = (crate::tuning::get_switch!("F_FULL", FULL_BATCHES_PER_PAYER as u64) as usize * payer_count).max(MIN_FULL_BATCH_COUNT);
     let is_compact = request.scope == CutScope::Compact
         || request.scope == CutScope::Full
             && payers.iter().map(count_retained).sum::<usize>() > max_count;

@@ -39,6 +39,7 @@ impl CatchUp {
             }
             CatchUpMessage::CutReply(update) => {
                 let (now_ms, byte_count) = (step.now_ms(), get_encoded_size(&update));
+                tracing::debug!(peer = from.0, byte_count, "a cut has arrived");
                 let equivalent_ms = relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
                 if self.cut_sync.requests.handle_answer(now_ms, from, equivalent_ms) {
                     return Ok(Some(CatchUpJob::ApplyUpdate(update)));

@@ -10,7 +10,8 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{LedgerUpdate, SignedView};
 use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
-use crate::catch_up::cut_sync::{MAX_PAGE_BYTES, MAX_UPDATE_BATCHES};
+use crate::catch_up::cut_sync::MAX_PAGE_BYTES;
+use crate::catch_up::message::cut::MAX_UPDATE_BATCHES;
 use crate::catch_up::recovery::unfunded::note_unfunded_heads;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
@@ -40,7 +41,9 @@ pub(crate) struct PendingUpdate {
 
 impl PendingUpdate {
     /// Checks the structure of `update`, which names each header at most once.
-    pub fn new(step: &Step, update: CutUpdate) -> Result<Self, InvalidData> {
+    pub fn new(step: &Step, mut update: CutUpdate) -> Result<Self, InvalidData> {
+        update.unpack_batches().map_err(|_| InvalidData("malformed packed batches"))?;
+        tracing::debug!(entry_count = update.entries.len(), batch_count = update.batches.len(), "verifying a cut");
         check_payer_order(step, update.entries.iter().map(CutEntry::payer))?;
         let mut positions =
             update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));

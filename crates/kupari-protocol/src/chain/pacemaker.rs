@@ -114,6 +114,8 @@ pub(crate) struct Pacemaker {
     is_overloaded: bool,
     /// Whether the links of many members are congested.
     is_congested: bool,
+    pub is_site_busy: bool,
+    pub mild_interval_ms: u64,
     /// The time that the latest cut took to arrive.
     update_ms: u64,
 }
@@ -137,6 +139,7 @@ impl Pacemaker {
             wave: Wave::default(),
             is_overloaded: false,
             is_congested: false,
+ is_site_busy: false, mild_interval_ms: 0,
             update_ms: 0,
         }
     }
@@ -215,7 +218,7 @@ impl Pacemaker {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
         let base_ms = self.min_interval_ms.max(distant_ms);
-        let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { 0 };
+        let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { self.mild_interval_ms };
         overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(base_ms)
     }
 
@@ -250,7 +253,7 @@ impl Pacemaker {
             (3 * self.update_ms).clamp(OVERLOADED_TIMEOUT_MS, MAX_OVERLOADED_TIMEOUT_MS);
         if self.is_overloaded {
             overloaded_ms
-        } else if self.is_congested {
+        } else if self.is_congested || self.is_site_busy || self.mild_interval_ms > 0 {
             CONGESTED_TIMEOUT_MS.max(self.min_timeout_ms)
         } else {
             self.min_timeout_ms

@@ -1,12 +1,14 @@
 //! The log records that change the state of the payers' chains.
 
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Digest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, ViewChanges};
 use kupari_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, RemittanceProof,
+    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, PackedBatches, RemittanceProof,
     SignedHeader,
 };
 
@@ -15,6 +17,9 @@ use crate::chain::state::{ChainEvent, ChainObserver};
 use crate::formats::define_tagged_enum;
 use crate::safety::Abstention;
 use crate::state::{MemberState, Recovery};
+
+/// Fewer batches seldom share a certificate.
+pub(crate) const MIN_PACKED_BATCH_COUNT: usize = 16;
 
 define_tagged_enum! {
     /// One change to the [`ChainState`](super::state::ChainState).
@@ -42,6 +47,12 @@ define_tagged_enum! {
             #[borsh(skip)]
             heads: Vec<Arc<Head>>,
         } = 80,
+        /// An `Advance` with many batches, in a third of the bytes.
+        PackedAdvance {
+            entries: Vec<CutEntry>,
+            #[borsh(serialize_with = "write_packed_batches", deserialize_with = "read_packed_batches")]
+            batches: Vec<(Arc<Batch>, Arc<Head>)>,
+        } = 87,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
         /// Ends [`Recovery::Locks`].
@@ -85,6 +96,15 @@ define_tagged_enum! {
     }
 }
 
+fn write_packed_batches(batches: &[(Arc<Batch>, Arc<Head>)], writer: &mut impl io::Write) -> io::Result<()> {
+    PackedBatches::new(batches.iter().map(|(batch, head)| (&**head, batch.payments()))).serialize(writer)
+}
+
+fn read_packed_batches(reader: &mut impl io::Read) -> io::Result<Vec<(Arc<Batch>, Arc<Head>)>> {
+    let batches = PackedBatches::deserialize_reader(reader)?.unpack(usize::MAX)?.into_iter();
+    Ok(batches.map(|(head, payments)| (Batch::new(head.to_signed(), payments).into(), head)).collect())
+}
+
 impl ChainRecord {
     /// Returns the record that locks `batches`, each of which passed `Cut::check_extension`.
     pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
@@ -104,7 +124,11 @@ impl ChainRecord {
                 && head.signature == batch.signed().signature
         };
         if !entries.is_empty() || !batches.iter().enumerate().all(is_leaf) {
-            return Self::Advance { entries, batches: batches.to_vec() };
+            let batches = batches.to_vec();
+            return match batches.len() < MIN_PACKED_BATCH_COUNT || crate::tuning::get_switch!("F_PACK", 1) == 0 {
+                true => Self::Advance { entries, batches },
+                false => Self::PackedAdvance { entries, batches },
+            };
         }
         let (batches, heads) =
             batches.iter().cloned().map(|(batch, head)| (LoggedBatch::Whole(batch), head)).unzip();
@@ -116,6 +140,7 @@ impl ChainRecord {
             self,
             Self::CertifyLocks { .. }
                 | Self::Advance { .. }
+                | Self::PackedAdvance { .. }
                 | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)
                 | Self::ObserveViewChanges(_)
@@ -159,7 +184,7 @@ impl MemberState {
                 let batches = LoggedBatch::expand_bundle(batches, &self.chain.cut);
                 self.apply_bundle_batches(certificate, &batches, heads, observer);
             }
-            ChainRecord::Advance { entries, batches } => {
+            ChainRecord::Advance { entries, batches } | ChainRecord::PackedAdvance { entries, batches } => {
                 for entry in entries {
                     self.advance_head(&entry.head, observer, |cut| _ = cut.merge_entry(entry));
                 }

@@ -89,6 +89,7 @@ pub(crate) struct Backfill {
     /// because the latest receipt may be far back in the payer's history.
     complete_sequences: BTreeMap<AccountId, u64>,
     next_seal_query_ms: u64,
+    trace_many: bool,
     pub recovered_receipts: RecoveredReceipts,
     /// What this node observed before it led.
     pub inherited_stalls: FeedStalls,
@@ -200,6 +201,7 @@ impl Backfill {
         let state = step.state();
         self.fetches
             .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
+        if (self.fetches.len() > 10) != self.trace_many { self.trace_many ^= true; tracing::debug!(count = self.fetches.len(), "backfill size"); }
         self.send_queries(step, is_overloaded);
         if step.poll_deadline(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = step.schedule(step.tuning.details_timeout_ms / 4);
@@ -227,7 +229,7 @@ impl Backfill {
         due.sort_by_key(|(_, fetch)| fetch.query_ms);
         let (max_count, active_ms, timeout_ms) = match is_overloaded {
             true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS, OVERLOADED_QUERY_TIMEOUT_MS),
-            false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS, QUERY_TIMEOUT_MS),
+            false => (crate::tuning::get_switch!("F_QUERIES", MAX_ACTIVE_QUERIES as u64) as usize, ACTIVE_QUERY_MS, QUERY_TIMEOUT_MS),
         };
         due.truncate(max_count.saturating_sub(active_count));
         for ((direction, peer), fetch) in due {

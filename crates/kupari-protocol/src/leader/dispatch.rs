@@ -279,7 +279,7 @@ impl Leader {
                 .early_bundles
                 .push(EarlyBundle { aggregator, bundle, certificate }, has_honest_payer);
         } else if has_honest_payer {
-            self.catch_up.cut_sync.requests.handle_applied_bundle();
+            self.catch_up.cut_sync.handle_applied_bundle();
         }
         if [aggregator, ranking.select_aggregator(step)].contains(&step.member) {
             self.jobs.set_busy_until(pacemaker.get_busy_until_ms());

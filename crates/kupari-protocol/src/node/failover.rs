@@ -61,6 +61,7 @@ impl<H: HistoryStore> Node<H> {
                 if caller.is_witness(from, committee_version)
                     && let Some(quorum) = caller.handle_reply(from, request, is_complete, register)
                 {
+                    if self.leader.is_none() && !quorum.is_complete { tracing::debug!(?request, "witness quorum"); }
                     self.replica.handle_witness_quorum(self.now, quorum);
                 }
                 if let Some(record) = caller.find_new_record(from, register) {
@@ -171,6 +172,7 @@ impl<H: HistoryStore> Node<H> {
 
     pub(super) fn set_standby(&mut self, is_standby: bool) {
         if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
+            tracing::debug!(is_standby, connected = self.uplink.connected.len(), "standby");
             self.effects.push_back(Effect::SetStandby(is_standby));
         }
     }

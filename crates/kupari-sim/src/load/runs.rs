@@ -12,6 +12,7 @@ use crate::report::require;
 use crate::{Config, Report, Scenario, SimulationRng, Violation};
 
 const WINDOW_MS: u64 = 10_000;
+const VANISH_SECOND: u32 = 4;
 /// The time after a disturbance from which finality must be normal, and after the load by which
 /// every payment must have arrived.
 const RECOVERY_MS: u64 = 5_000;
@@ -43,6 +44,9 @@ pub struct LoadOptions {
     /// Makes a third of the members Byzantine. Only the others get the load.
     #[arg(long, value_enum)]
     pub scenario: Option<Scenario>,
+    /// Gives these members three nodes, and lets their leaders vanish after 4 s. Member 0 is the busiest payer.
+    #[arg(long, value_delimiter = ',')]
+    pub vanish: Vec<usize>,
     /// Also prints the finality, the aggregators and the traffic of each second.
     #[arg(long)]
     pub timeline: bool,
@@ -59,7 +63,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     };
     let mut config = Config::create_fault_free(options.seed, member_count);
     config.tuning.max_pending_batches = options.window.into();
-    let mut simulation = LoadSimulation::start(config, shape);
+    let mut simulation = LoadSimulation::start_with_trios(config, shape, &options.vanish);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
     if let Some(scenario) = options.scenario {
         simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
@@ -71,6 +75,9 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         simulation.rate = options.rate * if is_burst { 10 } else { 1 };
         if options.network == NetworkPreset::Congested {
             simulation.links.shape.move_congestion(simulation.now_ms - start_ms);
+        }
+        for &index in options.vanish.iter().filter(|_| second == VANISH_SECOND) {
+            simulation.members[index].siblings.has_leader_failed = true;
         }
         simulation.run_for(1_000);
         samples.push(simulation.take_traffic());
@@ -92,6 +99,14 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, WINDOW_MS);
     lines.push(format!("worst p99 of a payer in a window: {p99_ms} ms, for payer {payer}"));
     lines.extend(simulation.adversary.iter().map(|it| format!("attacks: {:?}", it.attack_counts)));
+    for &index in &options.vanish {
+        let sent = simulation.compute_finality(|payment| payment.payer == index);
+        let received = simulation.compute_finality(|payment| {
+            payment.payee == index && !options.vanish.contains(&payment.payer)
+        });
+        lines.push(format!("member {index} sent: {sent}; received: {received}"));
+    }
+    lines.push(format!("busiest payees {:?}", &simulation.workload.payees_by_rank[..6]));
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {
         let finality = simulation.compute_finality(|payment| {

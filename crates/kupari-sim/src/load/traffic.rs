@@ -29,7 +29,7 @@ pub(super) struct TrafficSample {
 impl TrafficSample {
     pub fn note_broadcast(&mut self, from: usize, message: &PeerMessage) {
         match message {
-            PeerMessage::Aggregation(AggregationMessage::Congested) => self.signal_count += 1,
+            PeerMessage::Aggregation(AggregationMessage::LinkBusy) => self.signal_count += 1,
             PeerMessage::Aggregation(AggregationMessage::LinkReport { report, .. }) => {
                 self.qualities.insert(from, report.quality);
             }

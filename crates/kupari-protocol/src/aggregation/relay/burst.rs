@@ -68,6 +68,11 @@ impl BurstMeter {
         now_ms < self.slow_until_ms
     }
 
+    /// Returns whether the latest burst was slow.
+    pub(super) fn has_slow_burst(&self, now_ms: u64) -> bool {
+        self.awaited.iter().filter(|&&(_, due_ms)| (due_ms..due_ms + 1_000).contains(&now_ms)).count() >= MAX_OVERDUE_COUNT / 2
+    }
+
     fn count_overdue(&self, now_ms: u64) -> usize {
         self.awaited.iter().filter(|&&(_, due_ms)| due_ms < now_ms).count()
     }

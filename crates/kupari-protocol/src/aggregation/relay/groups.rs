@@ -47,6 +47,7 @@ struct Region {
 
 struct Planner<'a, F> {
     plan: &'a Plan,
+    busy: &'a MemberSet,
     get_distance_ms: F,
 }
 
@@ -61,9 +62,10 @@ pub(super) fn get_max_shards_per_relay(plan: &Plan) -> usize {
 pub(super) fn form_groups(
     plan: &Plan,
     recipients: &[AccountId],
+    busy: &MemberSet,
     get_distance_ms: impl Fn(AccountId, AccountId) -> u32,
 ) -> Vec<Group> {
-    let planner = Planner { plan, get_distance_ms };
+    let planner = Planner { plan, busy, get_distance_ms };
     let mut groups = planner.split_regions(&planner.find_regions(recipients));
     if !groups.is_empty() {
         planner.assign_recipients(&mut groups, recipients);
@@ -123,6 +125,12 @@ impl<F: Fn(AccountId, AccountId) -> u32> Planner<'_, F> {
     ) -> Option<Region> {
         let mut candidates = uncovered.clone();
         candidates.retain(|&relay| (self.get_distance_ms)(center, relay) <= radius_ms);
+        // The rest of a site that is mostly busy would be so too, with all of its shards.
+        let member_count = candidates.len();
+        candidates.retain(|&relay| !self.busy.contains(relay));
+        if 2 * candidates.len() < member_count {
+            return None;
+        }
         for _ in 0..MAX_REGION_ATTEMPTS {
             if candidates.len() < MIN_REGION_SIZE.min(self.plan.total_count.into()) {
                 break;

@@ -76,7 +76,10 @@ impl Routes {
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
         };
-        form_groups(&plan, &ranked, get_distance_ms).into()
+        let none = MemberSet::default();
+        let can_avoid = 3 * topology.busy.len() <= 2 * ranked.len() && crate::tuning::get_switch!("F_RELAY", 1) > 0;
+        let busy = if can_avoid { &topology.busy } else { &none };
+        form_groups(&plan, &ranked, busy, get_distance_ms).into()
     }
 
     /// Gives `member` its nearest relays again. After congestion, relays from further away would keep

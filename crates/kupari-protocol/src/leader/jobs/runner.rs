@@ -49,7 +49,8 @@ impl Leader {
             let step = &mut self.step;
             let result = match job {
                 Job::CatchUp(CatchUpJob::AnswerCutRequest(request)) => {
-                    let update = create_update(step, &self.chain, &request);
+                    let mut update = create_update(step, &self.chain, &request);
+                    update.pack_batches();
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     step.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
@@ -185,6 +186,7 @@ impl Leader {
         update: PendingUpdate,
         is_new: bool,
     ) -> Result<(), InvalidData> {
+        let cut_version = self.step.cut_version();
         let progress = update.advance(&mut self.step, &mut self.chain, peer)?;
         if is_new == progress.is_continue() {
             self.catch_up.cut_sync.set_verifying(self.step.now_ms(), is_new);
@@ -193,7 +195,13 @@ impl Leader {
             ControlFlow::Continue(rest) => {
                 self.jobs.push(peer, Job::CatchUp(CatchUpJob::ContinueUpdate(rest)))
             }
-            ControlFlow::Break(change) => self.handle_cut_change(change),
+            ControlFlow::Break(change) => {
+                if self.step.cut_version() != cut_version {
+                    tracing::debug!("applied a cut");
+                    self.catch_up.cut_sync.handle_applied_update(&self.step, &mut self.chain, peer);
+                }
+                self.handle_cut_change(change)
+            }
         }
         Ok(())
     }
