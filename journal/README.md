@@ -57,6 +57,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)
 - [Domains in the protocol crate](decisions/protocol-domains.md)
+- [Repair and retries while a third of the members attack](decisions/repair-under-attack.md)
 - [Replacing a node key](decisions/replacing-node-keys.md)
 - [Replication between a member's nodes](decisions/replication.md)
 - [Ending an abstention on absent payers](decisions/requested-handovers.md)

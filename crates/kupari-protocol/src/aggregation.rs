@@ -89,6 +89,16 @@ impl Aggregation {
         self.lock_completer.add_accounts(account_count);
     }
 
+    /// Returns whether the bundle with `root` has been sent to this member, and awaits its certificate.
+    pub fn has_seen_bundle(&self, step: &Step, root: &Digest) -> bool {
+        self.relay.awaits_bundle(root) || self.endorser.awaits_certificate(step, root)
+    }
+
+    /// Returns whether `root` is that of one of the latest applied bundles, and `aggregator` sent it.
+    pub fn has_certified(&self, aggregator: AccountId, root: &Digest) -> bool {
+        self.certified_roots.iter().any(|it| (it.0, &it.1) == (aggregator, root))
+    }
+
     /// Sends the shares that the gate has released.
     pub fn send_shares(
         &mut self,

@@ -332,6 +332,8 @@ impl Leader {
         let Aggregation { lock_completer, ranking, aggregator, .. } = &mut self.aggregation;
         lock_completer.advance(step, ranking, aggregator);
         aggregator.request_solo_round(step, self.payer.submitter.take_solo_batches());
+        self.catch_up.cut_sync.requests.is_link_clear = self.aggregation.pacemaker.is_link_clear()
+            && !self.aggregation.relay.has_overtaken_bundles();
         self.catch_up.cut_sync.advance(
             step,
             &mut self.chain,

@@ -28,7 +28,9 @@ mod report;
 mod scenarios;
 mod simulation;
 
-pub use byzantine::{Behavior, Corrupter, Observations, Scenario, Spoiler, is_censored};
+pub use byzantine::{
+    Behavior, Corrupter, Observations, RelayBypass, Scenario, Spoiler, is_censored, iter_turns,
+};
 pub use config::Config;
 pub use links::NetworkPreset;
 pub use load::{LoadOptions, check_recovery, measure_load};

@@ -138,7 +138,16 @@ struct LoadSimulation {
 impl LoadSimulation {
     /// Starts the members, and runs without load until they have opened their chains and measured
     /// their links.
-    fn start(mut config: Config, shape: NetworkShape) -> Self {
+    fn start(config: Config, shape: NetworkShape) -> Self {
+        let mut simulation = Self::new(config, shape);
+        simulation.run_for(2_000);
+        simulation.set_connectivity(|_, _| true);
+        simulation.run_for(12_000);
+        simulation
+    }
+
+    /// Creates members that have no connections.
+    fn new(mut config: Config, shape: NetworkShape) -> Self {
         let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
@@ -149,7 +158,7 @@ impl LoadSimulation {
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
         let create_member =
             |member| Member::new(&membership, member, rng.random(), &config.tuning, 0);
-        let mut simulation = Self {
+        Self {
             rate: 0,
             rewriter: None,
             adversary: None,
@@ -170,11 +179,7 @@ impl LoadSimulation {
             request_count: 0,
             now_ms: 0,
             rng,
-        };
-        simulation.run_for(2_000);
-        simulation.set_connectivity(|_, _| true);
-        simulation.run_for(12_000);
-        simulation
+        }
     }
 
     fn set_core_count(&mut self, core_count: usize) {

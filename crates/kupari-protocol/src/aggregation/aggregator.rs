@@ -75,6 +75,8 @@ pub(crate) struct Aggregator {
     /// Oldest first.
     rounds: Vec<BundleRound>,
     suspects: Suspects,
+    /// By payer, the highest index in a certified bundle of this aggregator.
+    certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
     next_solo_bundle_ms: u64,
     /// The number of key changes under which `queue` is verified.
@@ -92,6 +94,7 @@ impl Aggregator {
             solo_chains: Vec::new(),
             rounds: Vec::new(),
             suspects: Suspects::default(),
+            certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
             next_solo_bundle_ms: 0,
             delegation: Delegation::default(),
@@ -209,8 +212,22 @@ impl Aggregator {
                 AggregationMessage::Certificate { certificate: certificate.clone(), time_ms },
             );
         }
-        for round in self.rounds.extract_if(.., |round| round.root == certificate.root) {
-            self.suspects.release_payers(&round.suspected_payers);
+        if let Some(index) = self.rounds.iter().position(|round| round.root == certificate.root) {
+            let round = self.rounds.remove(index);
+            self.note_certified_round(step, &round);
+        }
+    }
+
+    fn note_certified_round(&mut self, step: &Step, round: &BundleRound) {
+        tracing::debug!(
+            batch_count = round.bundle.batches.len(),
+            duration_ms = step.now_ms() - round.started_ms,
+            "certified a bundle"
+        );
+        self.suspects.release_payers(&round.suspected_payers);
+        for header in round.bundle.batches.iter().map(|batch| batch.header()) {
+            let index = self.certified_indexes.entry(header.payer).or_default();
+            *index = header.index.max(*index);
         }
     }
 
@@ -230,7 +247,7 @@ impl Aggregator {
 
     pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &AccountSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
-            round.note_objection(from, payers.iter());
+            round.note_deferral(from, payers);
         }
     }
 
@@ -320,12 +337,7 @@ impl Aggregator {
                 ShareCheck::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
-                    self.suspects.release_payers(&round.suspected_payers);
-                    tracing::debug!(
-                        batch_count = round.bundle.batches.len(),
-                        duration_ms = step.now_ms() - round.started_ms,
-                        "certified a bundle"
-                    );
+                    self.note_certified_round(step, &round);
                     certificates.push(certificate.clone());
                     let (certificate, time_ms) =
                         (certificate.into_inner(), ranking.get_time_ms(step));
@@ -352,7 +364,14 @@ impl Aggregator {
             return;
         }
         round.deadline_ms = None;
-        tracing::debug!(is_late, is_blocked, "a round has failed");
+        tracing::debug!(
+            is_late,
+            is_blocked,
+            batch_count = round.bundle.batches.len(),
+            share_count = round.shares.get_share_count(),
+            objection_count = round.iter_objections().count(),
+            "a round has failed"
+        );
         let mut omitted = round.proven_payers.clone();
         // A batch that another aggregator has certified says nothing against its payer.
         let is_pending = |payer: &AccountId| {
@@ -452,7 +471,8 @@ impl Aggregator {
         origin: Option<Origin>,
     ) {
         let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
-        let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
+        let mut round =
+            BundleRound::new(step, bundle, origin, deadline_ms, &self.certified_indexes);
         self.delegation.start_round(round.root);
         // A repeated bundle keeps the shares that it has.
         if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {

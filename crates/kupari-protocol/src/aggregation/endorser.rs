@@ -317,7 +317,11 @@ impl Endorser {
                 next_turn_ms
             };
         if !is_expected {
-            self.next_unexpected_turn_ms = next_turn_ms;
+            // While many payers are served, a flood gets no more examinations than they do.
+            self.next_unexpected_turn_ms = match now_ms < pacemaker.get_busy_until_ms() {
+                true => now_ms + pacemaker.get_interval_ms(),
+                false => next_turn_ms,
+            };
             self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
     }

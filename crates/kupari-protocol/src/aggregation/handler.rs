@@ -235,7 +235,7 @@ impl Aggregation {
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
         self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
-        self.ranking.handle_certificate(step, aggregator);
+        self.ranking.handle_certificate(step, aggregator, &certified.new_payers);
         let (payer_count, round_ms) =
             (certified.new_payers.len(), step.now_ms() - certified.received_ms);
         // Byzantine members can keep certifying their own batches through another aggregator. Their short
@@ -246,7 +246,7 @@ impl Aggregation {
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
         if is_selected || has_honest_payer {
             step.stage_times.add_time("round", round_ms);
-            self.pacemaker.handle_round(aggregator, round_ms);
+            self.pacemaker.handle_round(step.now_ms(), aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
             if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
@@ -260,7 +260,7 @@ impl Aggregation {
                     || aggregator == step.member
                     || payer_count > step.membership.committee.fault_tolerance(),
             );
-            self.relay.note_signers(&certificate.signers);
+            self.relay.note_signers(step, aggregator, &certificate.signers);
         }
         let sets_turn =
             is_selected || has_honest_payer && self.ranking.is_likely_primary(step, aggregator);

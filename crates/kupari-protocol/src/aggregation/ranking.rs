@@ -16,22 +16,34 @@
 //! - Every other penalty ends with the turn, except that of an aggregator that was late while the network
 //!   worked. It may be the first choice for several turns, and would cost every payer a timeout in each.
 //!
+//! # Why bad aggregators in a row cost one timeout
+//!
+//! A payer that has left the turn's primary follows the [active](active) aggregator with the most payers, and
+//! takes the next one in the ranking only if there is none. So the first slot owner that certifies late batches
+//! becomes the **substitute** for the rest of the turn, and is the first choice if the next primary fails too.
+//! Accomplices can make each other active by paying themselves. So after [`MAX_FAILED_SUBSTITUTE_COUNT`] failures
+//! in a turn, a payer follows only aggregators that have certified its own batches.
+//!
 //! # Backup slots
 //!
 //! The ledger's clock is divided into slots, each with a pseudorandom owner. A payer with a late batch
 //! submits it to the owner of every slot, so all late payers share one bundle per slot. A longer slot
 //! has the owner of its first [`MIN_SLOT_MS`], so members need not agree on the length.
 
-use kupari_types::{AccountId, Digest, Domain, Membership};
+mod active;
 
+use kupari_types::{AccountId, AccountSet, Digest, Domain, Membership};
+
+use self::active::ActiveAggregators;
 use crate::aggregation::topology::Topology;
-use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS};
+use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS, TICKING_PAYER_COUNT};
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
+const MAX_FAILED_SUBSTITUTE_COUNT: u32 = 2;
 /// A member that resigns may be standing in for the few before it.
 const RESIGNED_TURN_COUNT: u64 = 4;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
@@ -44,6 +56,8 @@ struct Penalty {
     /// It failed to get this member's batch certified in time, which counts before this turn.
     late_until_turn: u64,
     return_count: u32,
+    /// The payer does not return to it before this time.
+    return_ms: u64,
     /// It has given up its turns before this one.
     resigned_until_turn: u64,
 }
@@ -52,6 +66,10 @@ impl Penalty {
     fn is_late(&self) -> bool {
         self.turn < self.late_until_turn
     }
+
+    fn has_resigned(&self) -> bool {
+        self.turn < self.resigned_until_turn
+    }
 }
 
 pub(crate) struct Ranking {
@@ -59,6 +77,9 @@ pub(crate) struct Ranking {
     order: Vec<AccountId>,
     /// By member.
     penalties: Vec<Penalty>,
+    active: ActiveAggregators,
+    /// A turn, and how many substitutes have been late in it.
+    failed_substitutes: (u64, u32),
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
     clock_offset_ms: i64,
@@ -85,6 +106,8 @@ impl Ranking {
             topology: Topology::new(membership.registry.account_count()),
             penalties: vec![Penalty::default(); membership.registry.account_count()],
             order,
+            active: ActiveAggregators::default(),
+            failed_substitutes: (0, 0),
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
@@ -140,9 +163,11 @@ impl Ranking {
     fn iter_reachable_from(&self, step: &Step, position: u64) -> impl Iterator<Item = AccountId> {
         let (earlier, later) = self.order.split_at((position % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
-        members.filter(|&member| {
-            step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
-        })
+        members.filter(|&member| self.is_available(step, member))
+    }
+
+    fn is_available(&self, step: &Step, member: AccountId) -> bool {
+        step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
     }
 
     /// Returns the owner of the backup slot that starts at `start_ms` on the ledger's clock.
@@ -157,13 +182,46 @@ impl Ranking {
     pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
         self.iter_reachable(step, 0).filter(|&member| {
             let penalty = self.get_penalty(step, member);
-            penalty.resigned_until_turn <= penalty.turn
-                && (member == step.member || !penalty.is_late())
+            !penalty.has_resigned() && (member == step.member || !penalty.is_late())
         })
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
-        self.iter_usable(step).next().unwrap_or(step.member)
+        let Some(usable) = self.iter_usable(step).next() else { return step.member };
+        if self.find_primary(step) == Some(usable) {
+            return usable;
+        }
+        self.find_substitute(step).unwrap_or(usable)
+    }
+
+    /// Returns the aggregator of the payers for which none has been late.
+    fn find_primary(&self, step: &Step) -> Option<AccountId> {
+        self.iter_reachable(step, 0).find(|&member| !self.get_penalty(step, member).has_resigned())
+    }
+
+    fn find_substitute(&self, step: &Step) -> Option<AccountId> {
+        let needs_own_batch = self.count_failed_substitutes(step) >= MAX_FAILED_SUBSTITUTE_COUNT;
+        let active = self.active.iter(step.now_ms());
+        active.filter(|it| it.has_own_batch || !needs_own_batch).map(|it| it.member).find(|&it| {
+            let penalty = self.get_penalty(step, it);
+            self.is_available(step, it) && !penalty.has_resigned() && !penalty.is_late()
+        })
+    }
+
+    fn count_failed_substitutes(&self, step: &Step) -> u32 {
+        let (turn, count) = self.failed_substitutes;
+        if turn == self.get_turn(step) { count } else { 0 }
+    }
+
+    /// Returns whether `member` has certified nothing lately, while most payers have needed a substitute.
+    pub fn is_on_probation(&self, step: &Step, member: AccountId) -> bool {
+        let busiest = self.active.iter(step.now_ms()).next();
+        !self.active.contains(step.now_ms(), member)
+            && busiest.is_some_and(|busiest| !self.is_ranked_high(step, busiest.member))
+    }
+
+    fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
+        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
     }
 
     /// Returns whether honest payers are likely to be using `member`, as their primary or for a slot.
@@ -172,7 +230,8 @@ impl Ranking {
     }
 
     pub fn is_likely_primary(&self, step: &Step, member: AccountId) -> bool {
-        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
+        self.is_ranked_high(step, member)
+            || self.active.contains(step.now_ms(), member)
             || member == self.select_aggregator(step)
     }
 
@@ -202,14 +261,21 @@ impl Ranking {
         &mut self.penalties[member.index()]
     }
 
-    pub fn mark_late(&mut self, step: &Step, member: AccountId) {
+    /// Skips `member`, until it certifies a bundle after `return_delay_ms`.
+    pub fn mark_late(&mut self, step: &Step, member: AccountId, return_delay_ms: u64) {
         tracing::debug!(aggregator = member.0, "an aggregator is late");
+        if self.find_primary(step) != Some(member) && self.active.contains(step.now_ms(), member) {
+            self.failed_substitutes =
+                (self.get_turn(step), self.count_failed_substitutes(step) + 1);
+        }
+        self.active.mark_late(member);
         // In an outage every aggregator is late.
         let has_recent_certificate =
             self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms;
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
         let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
+        penalty.return_ms = step.now_ms() + return_delay_ms;
     }
 
     /// Skips `member` until its own turn is over.
@@ -218,10 +284,21 @@ impl Ranking {
         penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
     }
 
-    /// Takes a certificate of `aggregator` as evidence that other payers are using it.
-    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
+    /// Takes a certificate of `aggregator` for new batches of `payers` as evidence that they are using it.
+    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId, payers: &AccountSet) {
+        let has_own_batch = payers.contains(step.member);
+        if step.membership.committee.contains(aggregator)
+            && (has_own_batch
+                || payers.len() >= TICKING_PAYER_COUNT
+                || self.is_expected(step, aggregator))
+        {
+            self.active.add_certificate(step.now_ms(), aggregator, payers.len(), has_own_batch);
+        }
         let penalty = self.update_penalty(step, aggregator);
-        if penalty.is_late() && penalty.return_count < MAX_RETURN_COUNT {
+        if penalty.is_late()
+            && penalty.return_count < MAX_RETURN_COUNT
+            && step.now_ms() >= penalty.return_ms
+        {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
         }
@@ -244,8 +321,29 @@ mod tests {
         let resigned = ranking.select_aggregator(&step);
         ranking.mark_resigned(&step, resigned);
         step.now.unix_ms -= 1;
-        ranking.handle_certificate(&step, resigned);
+        ranking.handle_certificate(&step, resigned, &AccountSet::default());
         step.now.unix_ms += 1;
         assert_ne!(ranking.select_aggregator(&step), resigned);
+    }
+
+    #[test]
+    fn payer_follows_two_busier_substitutes_per_turn_and_then_the_one_that_serves_it() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        network.membership.registry.accounts().for_each(|it| step.peers.set_connected(it, true));
+        let mut members = ranking.order.clone();
+        members.retain(|&member| member != step.member);
+        step.now.unix_ms = step.tuning.rotation_ms
+            * ranking.order.iter().position(|&it| it == members[0]).unwrap() as u64;
+        let (primary, serving, busier) = (members[0], members[14], &members[11..14]);
+        ranking.handle_certificate(&step, serving, &AccountSet::from_iter([step.member]));
+        for &member in busier {
+            ranking.handle_certificate(&step, member, &members.iter().copied().collect());
+        }
+        for expected in [primary, busier[0], busier[1], serving] {
+            assert_eq!(ranking.select_aggregator(&step), expected);
+            ranking.mark_late(&step, expected, 0);
+        }
     }
 }

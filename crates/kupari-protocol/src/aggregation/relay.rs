@@ -74,6 +74,7 @@ const LATE_SHARD_TIMEOUT_MS: u64 = 1_500;
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
+const OWN_SIGNERS_LIFETIME_MS: u64 = 1_000;
 /// The most that a member decodes and forwards for one notice. Each aggregator gets twice that per
 /// second.
 const MAX_WORK_BYTES: u64 = 8 * MAX_BUNDLE_BYTES as u64;
@@ -107,6 +108,8 @@ pub(crate) struct Relay {
     pub burst_meter: BurstMeter,
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
+    /// Until then, only this member's certificates are added to those.
+    own_signers_until_ms: u64,
     /// In bytes, by expected aggregator. The others share one.
     work_limits: BTreeMap<Option<AccountId>, RateLimit>,
     /// With the same keys.
@@ -125,7 +128,23 @@ impl Relay {
         self.loss_meter.are_shards_late(now_ms)
     }
 
-    pub fn note_signers(&mut self, signers: &MemberSet) {
+    /// Returns whether the shards of several certified bundles are still on their way, as on a congested link.
+    pub fn has_overtaken_bundles(&self) -> bool {
+        self.awaited.iter().filter(|awaited| awaited.is_overtaken()).count() >= MIN_AWAITED_COUNT
+    }
+
+    pub fn awaits_bundle(&self, root: &Digest) -> bool {
+        self.awaited.iter().any(|awaited| awaited.notice.root == *root)
+    }
+
+    /// Notes the `signers` of a certificate of `aggregator`. Members that sign only for their accomplices
+    /// are of no use to this one, so its own certificates replace the others.
+    pub fn note_signers(&mut self, step: &Step, aggregator: AccountId, signers: &MemberSet) {
+        if aggregator == step.member {
+            self.own_signers_until_ms = step.now_ms() + OWN_SIGNERS_LIFETIME_MS;
+        } else if step.now_ms() < self.own_signers_until_ms {
+            return;
+        }
         self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
         self.recent_signers.push_front(signers.clone());
     }

@@ -16,11 +16,13 @@ pub(crate) use self::early_bundles::EarlyBundle;
 use self::early_bundles::EarlyBundles;
 use self::light_gossip::LightGossip;
 use self::requests::RequestScheduler;
+use crate::aggregation::Aggregation;
 use crate::aggregation::topology::Topology;
 use crate::chain::Chain;
-use crate::chain::apply::{CutChange, apply_bundle};
+use crate::chain::apply::{CutChange, apply_bundle, is_unknown};
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
-use crate::chain::pacemaker::Pacemaker;
+use crate::chain::pacemaker::{Pacemaker, TICKING_PAYER_COUNT};
+use crate::chain::recent::AppliedBatch;
 use crate::chain::rules::is_ahead_of_cut;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
 use crate::state::Recovery;
@@ -28,7 +30,7 @@ use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The largest answer to a request with [`CutScope::Small`].
-const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
+const MAX_SMALL_UPDATE_BYTES: usize = 16 << 10;
 /// An answer ends with the payer that exceeds this size, and omits a larger view.
 pub(super) const MAX_PAGE_BYTES: usize = 6 << 20;
 /// An answer to a request for all batches is compact if it would have more than both of these.
@@ -143,9 +145,32 @@ impl CutSync {
     }
 }
 
+/// Returns whether `update` has a new head from a bundle of several payers that nobody has sent to the member.
+pub(crate) fn has_hidden_bundle(
+    step: &Step,
+    aggregation: &Aggregation,
+    update: &CutUpdate,
+) -> bool {
+    let entry_heads = update.entries.iter().map(|entry| &entry.head);
+    update.batches.iter().map(|(head, _)| head).chain(entry_heads).any(|head| {
+        usize::from(head.certified.proof.leaf_count) >= TICKING_PAYER_COUNT
+            && step.membership.registry.contains(head.header().payer)
+            && is_unknown(step, head)
+            && !aggregation.has_seen_bundle(step, &head.certified.certificate.root)
+    })
+}
+
 /// Returns everything by which the cut is ahead of the checked `request`. The asker's cut merged with
 /// this one is solvent, so it can apply the answer whole, once it has every [page](crate::chain::pages).
-pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) -> CutUpdate {
+///
+/// A small answer omits each payer's latest batches that this member has certified as an aggregator. The asker
+/// gets those bundles anyway, and under load they would crowd out the parents that it cannot get elsewhere.
+pub(crate) fn create_update(
+    step: &Step,
+    chain: &Chain,
+    aggregation: &Aggregation,
+    request: &CutRequest,
+) -> CutUpdate {
     let (cut, mut update) = (step.state().cut(), CutUpdate::default());
     let mut payers = Vec::from_iter(request.indexes.iter_payers_ahead(cut));
     // Under load the first payers change again between two pages, so each page starts elsewhere.
@@ -185,10 +210,16 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
             byte_count += count_entry_bytes();
             update.entries.extend(cut.get_entry(payer));
         } else {
+            let is_own = |applied: &&AppliedBatch| {
+                request.scope == CutScope::Small
+                    && aggregation
+                        .has_certified(step.member, &applied.head.certified.certificate.root)
+            };
+            let own_count = iter_retained().rev().take_while(is_own).count();
             let batches = iter_retained()
+                .take(iter_retained().len() - own_count)
                 .map(|applied| (applied.head.clone(), applied.batch.payments().clone()));
-            byte_count += count_batch_bytes();
-            update.batches.extend(batches);
+            update.batches.extend(batches.inspect(|batch| byte_count += get_encoded_size(batch)));
         }
     }
     update.entries.sort_by_key(|entry| entry.payer());

@@ -51,10 +51,14 @@ pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
 /// The aggregators whose rounds bound the round time: the latest, and three before it.
 const ROUND_SOURCE_COUNT: usize = 4;
+/// A source also counts for this long. Three Byzantine members can follow each other within a second.
+const ROUND_SOURCE_LIFETIME_MS: u64 = 10_000;
 /// Further apart, members share no cores. A slow aggregator alone would then wait for a wave, and its payers time out.
 const MAX_WAVE_DISTANCE_MS: u64 = 40;
 /// An aggregator resigns once it has had this many more slow rounds than others.
 const MAX_SLOW_ROUND_COUNT: u32 = 6;
+/// The length of a turn.
+const HIDING_DURATION_MS: u64 = 10_000;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
 const ROUND_SLACK_MS: u64 = 25;
 
@@ -95,8 +99,8 @@ pub(crate) struct Pacemaker {
     min_interval_ms: u64,
     /// The time from a bundle to its certificate.
     round: Estimate,
-    /// The same for each of the latest aggregators by itself, latest first.
-    rounds_by_aggregator: VecDeque<(AccountId, Estimate)>,
+    /// The same for each of the latest aggregators by itself, with the time of its latest round. Latest first.
+    rounds_by_aggregator: VecDeque<(AccountId, Estimate, u64)>,
     /// The time in which this member's nodes commit a record.
     commit: Estimate,
     round_trips: RoundTrips,
@@ -109,6 +113,8 @@ pub(crate) struct Pacemaker {
     /// The number of payers in the latest large bundles. It falls slowly.
     busy_payer_count: usize,
     serving_until_ms: u64,
+    /// Until when an aggregator is likely to hide further bundles from this member.
+    hiding_until_ms: u64,
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
@@ -134,6 +140,7 @@ impl Pacemaker {
             busy_until_ms: 0,
             busy_payer_count: 0,
             serving_until_ms: 0,
+            hiding_until_ms: 0,
             wave: Wave::default(),
             is_overloaded: false,
             is_congested: false,
@@ -151,7 +158,7 @@ impl Pacemaker {
             + ROUND_SLACK_MS
             + self.get_sharing_ms();
         let previous = self.rounds_by_aggregator.iter().skip(1);
-        let previous_ms = previous.map(|(_, round)| round.get_ms()).min();
+        let previous_ms = previous.map(|(_, round, _)| round.get_ms()).min();
         let confirmed_ms = previous_ms.unwrap_or(2 * self.min_interval_ms);
         self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
     }
@@ -162,20 +169,23 @@ impl Pacemaker {
         (3 * self.min_interval_ms).saturating_sub(4 * self.round_trips.base_quorum_ms)
     }
 
-    pub fn handle_round(&mut self, aggregator: AccountId, duration_ms: u64) {
+    pub fn handle_round(&mut self, now_ms: u64, aggregator: AccountId, duration_ms: u64) {
         let first = Estimate { value_us: duration_ms.min(MAX_ROUND_MS) * 1_000 };
         if self.rounds_by_aggregator.is_empty() {
             self.round = first;
         }
         self.round.add_sample(duration_ms);
         let rounds = &mut self.rounds_by_aggregator;
-        let position = rounds.iter().position(|&(member, _)| member == aggregator);
-        let mut round = position.and_then(|at| rounds.remove(at)).map_or(first, |(_, round)| round);
+        let position = rounds.iter().position(|&(member, ..)| member == aggregator);
+        let mut round =
+            position.and_then(|at| rounds.remove(at)).map_or(first, |(_, round, _)| round);
         round.add_sample(duration_ms);
-        rounds.truncate(ROUND_SOURCE_COUNT - 1);
-        rounds.push_front((aggregator, round));
+        let recent_count = rounds.partition_point(|it| now_ms < it.2 + ROUND_SOURCE_LIFETIME_MS);
+        rounds.truncate(recent_count.max(ROUND_SOURCE_COUNT - 1));
+        rounds.push_front((aggregator, round, now_ms));
         // An aggregator's round includes the bundle's way to the others, which theirs do not.
-        let previous_ms = rounds.iter().skip(1).map(|(_, round)| round.get_ms()).min().unwrap_or(0);
+        let previous_ms =
+            rounds.iter().skip(1).map(|(_, round, _)| round.get_ms()).min().unwrap_or(0);
         let distance_ms = self.get_distance_ms();
         let limit_ms = (distance_ms * 3 / 2).max(previous_ms + distance_ms / 2) + ROUND_SLACK_MS;
         let count = if position == Some(0) { self.slow_round_count } else { 0 };
@@ -192,6 +202,11 @@ impl Pacemaker {
 
     pub fn set_round_trips(&mut self, round_trips: RoundTrips) {
         self.round_trips = round_trips;
+    }
+
+    /// Returns whether the round trip to a quorum has little queueing delay. No f members can prevent that.
+    pub fn is_link_clear(&self) -> bool {
+        self.round_trips.quorum_ms <= self.round_trips.base_quorum_ms * 5 / 4 + ROUND_SLACK_MS
     }
 
     /// Returns the part of a round that distance explains.
@@ -242,6 +257,14 @@ impl Pacemaker {
         let path_ms = self.round_trips.quorum_ms + 2 * self.get_round_ms();
         (self.get_min_timeout_ms() * 3 / 4 + 3 * self.get_sharing_ms())
             .max(self.get_interval_ms() + path_ms)
+    }
+
+    /// Returns how long an aggregator may leave a late payer's window unanswered. In a wave it sends no answer.
+    pub fn get_answer_timeout_ms(&self, now_ms: u64) -> u64 {
+        match self.get_wave(now_ms) {
+            Some(_) => self.get_timeout_ms(),
+            None => self.get_silence_timeout_ms() * 2 / 3,
+        }
     }
 
     fn get_min_timeout_ms(&self) -> u64 {
@@ -301,6 +324,20 @@ impl Pacemaker {
 
     pub fn set_congested(&mut self, is_congested: bool) {
         self.is_congested = is_congested;
+    }
+
+    /// Notes that a peer has supplied a certified bundle that nobody had sent to this member.
+    pub fn handle_hidden_bundle(&mut self, now_ms: u64) {
+        self.hiding_until_ms = now_ms + HIDING_DURATION_MS;
+    }
+
+    /// Returns how long a payee that has a batch's remittances waits before it looks for the certificate.
+    pub fn get_certificate_timeout_ms(&self, now_ms: u64) -> u64 {
+        match self.is_link_clear() {
+            true if now_ms < self.hiding_until_ms => self.get_silence_timeout_ms(),
+            true => self.get_timeout_ms() * 3 / 2,
+            false => 3 * self.get_timeout_ms(),
+        }
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -375,7 +412,8 @@ mod tests {
         RoundTrips { quorum_ms: 80, base_quorum_ms: 80, base_spare_quorum_ms: 80 };
 
     fn run_rounds(pacemaker: &mut Pacemaker, aggregator: u32, round_ms: u64) -> u64 {
-        (0..50).for_each(|_| pacemaker.handle_round(AccountId(aggregator), round_ms));
+        let now_ms = u64::from(aggregator) * Tuning::default().rotation_ms;
+        (0..50).for_each(|_| pacemaker.handle_round(now_ms, AccountId(aggregator), round_ms));
         pacemaker.get_round_ms()
     }
 
@@ -394,6 +432,15 @@ mod tests {
                 pacemaker.get_interval_ms()
             );
         }
+    }
+
+    #[test]
+    fn slow_aggregators_in_quick_succession_do_not_confirm_each_other() {
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
+        pacemaker.set_round_trips(UNIFORM);
+        pacemaker.handle_round(0, AccountId(0), 100);
+        (1..10).for_each(|member| pacemaker.handle_round(1_000, AccountId(member), 700));
+        assert_eq!(pacemaker.get_round_ms(), 150);
     }
 
     #[test]

@@ -74,7 +74,7 @@ impl RecentBatches {
         &self,
         payer: AccountId,
         index: u64,
-    ) -> impl ExactSizeIterator<Item = &AppliedBatch> {
+    ) -> impl DoubleEndedIterator<Item = &AppliedBatch> + ExactSizeIterator {
         let chain = &self.chains[payer];
         let start = chain.partition_point(|&(batch_index, _)| batch_index < index);
         chain.range(start..).map(|(_, applied)| applied)

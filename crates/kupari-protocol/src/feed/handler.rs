@@ -31,7 +31,7 @@ impl Feed {
     ) -> Result<Option<FeedJob>, InvalidData> {
         match message {
             FeedMessage::Remittances { index, proof } => {
-                let timeout_ms = 3 * pacemaker.get_timeout_ms();
+                let timeout_ms = pacemaker.get_certificate_timeout_ms(step.now_ms());
                 let timeout_ms =
                     limit_fetch_delay_ms(step, from, timeout_ms, pacemaker.get_round_ms());
                 self.inboxes.handle_remittances(step, from, index, proof, timeout_ms);

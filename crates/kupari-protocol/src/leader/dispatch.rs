@@ -225,9 +225,13 @@ impl Leader {
                 }
             }
             PeerMessage::CatchUp(message) => {
-                if let Some(job) =
-                    self.catch_up.handle_message(step, &self.aggregation.relay, from, message)?
-                {
+                if let Some(job) = self.catch_up.handle_message(
+                    step,
+                    &mut self.chain,
+                    &mut self.aggregation,
+                    from,
+                    message,
+                )? {
                     self.jobs.push(from, Job::CatchUp(job));
                 }
             }
@@ -269,7 +273,8 @@ impl Leader {
 
     fn handle_certificate(&mut self, outcome: CertificateOutcome) {
         let CertificateOutcome { certified, has_honest_payer } = outcome;
-        let CertifiedBundle { aggregator, bundle, certificate, change, .. } = certified;
+        let CertifiedBundle { aggregator, bundle, certificate, change, received_ms, .. } =
+            certified;
         self.aggregation.relay.note_certified(aggregator, &bundle);
         self.handle_cut_change(change);
         let (step, Aggregation { pacemaker, ranking, .. }) = (&self.step, &self.aggregation);
@@ -284,6 +289,7 @@ impl Leader {
         if [aggregator, ranking.select_aggregator(step)].contains(&step.member) {
             self.jobs.set_busy_until(pacemaker.get_busy_until_ms());
         }
-        self.payer.submitter.handle_aggregator_progress(step.now_ms(), aggregator);
+        let submitter = &mut self.payer.submitter;
+        submitter.handle_certified_bundle(step.now_ms(), pacemaker, aggregator, received_ms);
     }
 }

@@ -47,6 +47,12 @@ pub struct LoadOptions {
     /// Has this many members join and as many leave, in turn. Each change takes about 35 s.
     #[arg(long, default_value_t = 0, conflicts_with = "scenario")]
     pub membership_changes: u8,
+    /// Starts the scenario with the network, and prints only how long that takes to become ready.
+    #[arg(long, requires = "scenario")]
+    pub readiness: bool,
+    /// Multiplies the modelled CPU time of every member.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub slowdown: u64,
     /// Also prints the finality, the aggregators and the traffic of each second.
     #[arg(long)]
     pub timeline: bool,
@@ -63,9 +69,17 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     };
     let mut config = Config::create_fault_free(options.seed, member_count);
     config.tuning.max_pending_batches = options.window.into();
-    let mut simulation = LoadSimulation::start(config, shape);
+    let mut simulation = match options.readiness {
+        true => LoadSimulation::new(config, shape),
+        false => LoadSimulation::start(config, shape),
+    };
+    simulation.members.iter_mut().for_each(|member| member.slowdown_factor = options.slowdown);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
     if let Some(scenario) = options.scenario {
+        if options.readiness {
+            let ready_ms = simulation.start_under_attack(scenario);
+            return vec![ready_ms.map_or("not ready".into(), |ms| format!("ready after {ms} ms"))];
+        }
         simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
     }
     let change_count = usize::from(options.membership_changes).min(member_count / 4);

@@ -31,6 +31,8 @@ pub(super) struct Ticker {
     early_payer_count: usize,
     /// By payer: when it was last told the phase of the current interval.
     reported_ms: BTreeMap<AccountId, u64>,
+    /// Whether `tick_ms` follows from a wave, and so is void once the waves end.
+    is_wave_tick: bool,
 }
 
 impl Ticker {
@@ -76,9 +78,11 @@ impl Ticker {
             } else {
                 previous_ms + pacemaker.get_timeout_ms()
             });
+            self.is_wave_tick = true;
             return;
         }
-        if self.wave_deadline_ms.take().is_some() || self.tick_ms.is_none() {
+        if std::mem::take(&mut self.is_wave_tick) || self.tick_ms.is_none() {
+            self.wave_deadline_ms = None;
             self.update_interval(now_ms, pacemaker);
             self.tick_ms = Some(self.find_tick_ms(step, pacemaker, ranking));
         }

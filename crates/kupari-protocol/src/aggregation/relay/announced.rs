@@ -225,6 +225,13 @@ impl Announced {
         false
     }
 
+    /// Returns whether a quorum has signed the bundle before its shards have arrived here.
+    pub(super) fn is_overtaken(&self) -> bool {
+        self.is_expected
+            && self.certificate.is_some()
+            && matches!(self.progress, Progress::Collecting(_))
+    }
+
     /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
     /// notice yet.
     pub(super) fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Bundle> {

@@ -51,8 +51,9 @@ impl Routes {
         topology: &Topology,
         plan: Plan,
         reachable_peers: Vec<AccountId>,
+        signers: &MemberSet,
     ) -> Arc<[Group]> {
-        let omitted = list_omitted_peers(membership, topology, &reachable_peers);
+        let omitted = list_omitted_peers(membership, topology, &reachable_peers, signers);
         let recipients: MemberSet =
             reachable_peers.into_iter().filter(|&peer| !omitted.contains(peer)).collect();
         if now.monotonic_ms >= self.complaints_until_ms {
@@ -72,7 +73,9 @@ impl Routes {
             let offset = ranked.len() * self.rotation_per_mille / 1_000;
             ranked.rotate_left(offset);
         }
-        ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
+        ranked.sort_by_key(|&member| {
+            (!topology.has_spare_bandwidth(member), !signers.contains(member))
+        });
         let get_distance_ms = |member: AccountId, relay: AccountId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
@@ -132,14 +135,16 @@ pub(super) fn count_remote_recipients(
 }
 
 /// Returns the overloaded ones of `reachable_peers`, or none if a quorum needs any of them.
+/// Only the recent `signers` among those peers count toward it, because f others may be connected and silent.
 pub(super) fn list_omitted_peers(
     membership: &Membership,
     topology: &Topology,
     reachable_peers: &[AccountId],
+    signers: &MemberSet,
 ) -> MemberSet {
     let is_overloaded = |peer: &AccountId| topology.get_quality(*peer) == LinkQuality::Overloaded;
     let overloaded: MemberSet = reachable_peers.iter().copied().filter(is_overloaded).collect();
-    let has_quorum =
-        1 + reachable_peers.len() - overloaded.len() >= membership.committee.quorum_size();
+    let signer_count = signers.iter().filter(|&signer| !overloaded.contains(signer)).count();
+    let has_quorum = 1 + signer_count >= membership.committee.quorum_size();
     if has_quorum { overloaded } else { MemberSet::default() }
 }

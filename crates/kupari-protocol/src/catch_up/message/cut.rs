@@ -24,7 +24,7 @@ pub enum CutScope {
     Full,
     /// For each payer, the missing batches or its head with totals, whichever is smaller.
     Compact,
-    /// Like `Full`, but the answer is empty if it would exceed 4 KiB.
+    /// Like `Full`, but without the receiver's own latest bundles, and empty if it would exceed 16 KiB.
     Small,
 }
 

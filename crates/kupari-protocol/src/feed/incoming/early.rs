@@ -42,6 +42,8 @@ struct Entry {
     memory_bytes: usize,
     /// When the payer is asked for the certificate, if it has not arrived.
     fetch_ms: u64,
+    /// The time from that request to the next.
+    poll_delay_ms: u64,
     received_ms: u64,
     encoded_bytes: usize,
 }
@@ -103,7 +105,15 @@ impl EarlyRemittances {
         self.remove_entry(key);
         self.unstored_payers.insert(payer);
         let encoded_bytes = get_encoded_size(&proof);
-        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, encoded_bytes };
+        let poll_delay_ms = MIN_POLL_DELAY_MS.max(fetch_ms.saturating_sub(now_ms) / 2);
+        let entry = Entry {
+            proof,
+            memory_bytes,
+            fetch_ms,
+            poll_delay_ms,
+            received_ms: now_ms,
+            encoded_bytes,
+        };
         self.entries.insert(key, entry);
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
@@ -236,8 +246,8 @@ impl Entry {
             || step.state().find_lock(payer, index).is_some_and(fits_with_lock)
     }
 
-    /// A member without a link to the payer may lack one to the aggregator too. It polls other
-    /// members, at doubling intervals.
+    /// Polls at doubling intervals, because the payer may not have the certificate yet either. A member
+    /// without a link to the payer may lack one to the aggregator too, and polls other members.
     fn fetch_certificate(
         &mut self,
         step: &mut Step,
@@ -246,11 +256,11 @@ impl Entry {
         index: u64,
     ) {
         let (now_ms, reason) = (step.now_ms(), FetchReason::Heads(vec![(payer, index)]));
-        self.fetch_ms = u64::MAX;
+        self.fetch_ms = now_ms + self.poll_delay_ms;
+        self.poll_delay_ms = self.poll_delay_ms.saturating_mul(2).min(LIFETIME_MS);
         if step.peers.is_reachable(payer, now_ms) {
             fetch_queue.push(payer, reason);
         } else if let Some(&peer) = step.list_reachable_peers().choose(&mut step.rng) {
-            self.fetch_ms = now_ms + MIN_POLL_DELAY_MS.max(now_ms - self.received_ms);
             fetch_queue.push(peer, reason);
         }
     }

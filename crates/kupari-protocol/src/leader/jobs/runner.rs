@@ -54,7 +54,7 @@ impl Leader {
             let step = &mut self.step;
             let result = match job {
                 Job::CatchUp(CatchUpJob::AnswerCutRequest(request)) => {
-                    let update = create_update(step, &self.chain, &request);
+                    let update = create_update(step, &self.chain, &self.aggregation, &request);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     step.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
