@@ -13,6 +13,9 @@ use crate::NodeId;
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// With this many nodes on one machine, most wait for a core during every bundle.
+const MIN_BATCH_NODE_COUNT: usize = 200;
+
 impl Devnet {
     /// Heals any partition, resumes or starts every process, and waits until every node is ready.
     /// A member whose account is closing cannot pay, so it only has to answer.
@@ -155,8 +158,9 @@ impl Devnet {
                 .try_for_each(|(owner, ports)| ports::claim_ports(&owner, ports))?;
         }
         let mut children = self.0.children.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_batch = self.list_local_nodes().len() >= MIN_BATCH_NODE_COUNT;
         for process in processes.iter().filter(|process| process.get_pid().is_none()) {
-            children.push(process.spawn(&self.0.launcher)?);
+            children.push(process.spawn(&self.0.launcher, is_batch)?);
         }
         Ok(())
     }
