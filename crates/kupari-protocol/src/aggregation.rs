@@ -173,6 +173,7 @@ impl Aggregation {
             &mut self.pacemaker,
             is_suspected,
         );
+        self.ranking.topology.sharing_delay_ms = self.pacemaker.get_overlap_delay_ms() / 5;
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);

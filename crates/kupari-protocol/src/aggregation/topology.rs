@@ -39,6 +39,8 @@ struct StoredReport {
 }
 
 pub(crate) struct Topology {
+    /// How long members that share cores may wait for one.
+    pub sharing_delay_ms: u64,
     /// By peer: this member's latest measurement.
     distances: Vec<Distance>,
     /// By peer: the minimum measurement of the current period and of the previous one.
@@ -91,6 +93,7 @@ fn compute_typical_distance_ms(distances: &[Distance]) -> u32 {
 impl Topology {
     pub fn new(member_count: usize) -> Self {
         Self {
+            sharing_delay_ms: 0,
             distances: vec![Distance::default(); member_count],
             min_distances: vec![[None; 2]; member_count],
             period_end_ms: 0,

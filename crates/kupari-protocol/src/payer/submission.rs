@@ -233,9 +233,11 @@ impl Submitter {
             return;
         }
         let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
-        // An aggregator whose turn has ended still bundles what it has.
+        // An aggregator whose turn has ended still bundles what it has. In waves, that would delay the next one.
         let is_handover = |primary: &Primary| {
-            self.backup.is_none() && ranking.is_likely_primary(step, primary.aggregator)
+            self.backup.is_none()
+                && pacemaker.get_wave(now_ms).is_none()
+                && ranking.is_likely_primary(step, primary.aggregator)
         };
         if !self.primary.as_ref().is_some_and(is_handover) {
             self.follow_ranking(step, ranking);

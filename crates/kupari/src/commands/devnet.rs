@@ -13,8 +13,9 @@ use kupari_files::parse_currency;
 use kupari_types::Currency;
 use serde_json::json;
 
-/// The loopback interface is no thin uplink, and relays would only cost the one machine CPU time.
-const LOOPBACK_MAX_DIRECT_BYTES: usize = 1 << 31;
+/// The loopback interface is no thin uplink, and relays cost the one machine CPU time. But one thread takes longer
+/// to send more than this than relays on all cores do.
+const LOOPBACK_MAX_DIRECT_BYTES: usize = 40_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -30,8 +30,10 @@ pub(super) struct Ticker {
     /// Nonzero while the waiting batches have been found not ready.
     retry_delay_ms: u64,
     last_arrival_ms: u64,
-    /// No tick precedes this, because a round is in flight.
-    overlap_ms: u64,
+    /// No tick precedes this, because its bundle would compete with another for shared cores.
+    earliest_ms: u64,
+    /// When the first of the waiting batches arrived.
+    waiting_since_ms: u64,
     /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
     /// cannot keep postponing the bundle.
     wave_deadline_ms: Option<u64>,
@@ -62,6 +64,9 @@ impl Ticker {
         if has_new_batch && self.retry_delay_ms > 0 {
             self.cancel_tick();
         }
+        if self.tick_ms.is_none() {
+            self.waiting_since_ms = now_ms;
+        }
         if has_new_batch {
             self.last_arrival_ms = now_ms;
         }
@@ -70,7 +75,7 @@ impl Ticker {
             && ranking.select_aggregator(step) == step.member
         {
             self.update_interval(now_ms, pacemaker);
-            self.overlap_ms = 0;
+            self.earliest_ms = 0;
             let previous_ms = self.previous.map_or(0, |(previous_ms, _)| previous_ms);
             self.tick_ms = Some(if is_idle {
                 let payer_count = count_payers();
@@ -98,7 +103,19 @@ impl Ticker {
         }
         let overlap_delay_ms = if is_idle { 0 } else { pacemaker.get_overlap_delay_ms() };
         let previous = self.previous.filter(|_| overlap_delay_ms > 0);
-        self.overlap_ms = previous.map_or(0, |(previous_ms, _)| previous_ms + overlap_delay_ms);
+        self.earliest_ms = previous.map_or(0, |(previous_ms, _)| previous_ms + overlap_delay_ms);
+        if let Some(wave) = pacemaker.get_wave(now_ms)
+            && self.retry_delay_ms == 0
+            && ranking.is_likely_primary(step, step.member)
+        {
+            // The next aggregator gets batches before it has applied the certificate that starts its turn. The previous
+            // one keeps a few late batches, which their payers have moved to the next.
+            let previous =
+                self.previous.filter(|&(_, payer_count)| 4 * count_payers() < payer_count);
+            let leftover_ms = previous.map_or(0, |(time_ms, _)| time_ms + 2 * wave.get_cycle_ms());
+            let certificate_ms = self.waiting_since_ms + wave.get_cycle_ms() / 2;
+            self.earliest_ms = self.earliest_ms.max(leftover_ms).max(certificate_ms);
+        }
         if let Some((previous_ms, payer_count)) = self.previous
             && is_idle
             && payer_count < TICKING_PAYER_COUNT
@@ -179,7 +196,7 @@ impl Ticker {
     }
 
     pub fn poll_tick(&self, step: &mut Step) -> bool {
-        self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms.max(self.overlap_ms)))
+        self.tick_ms.is_some_and(|tick_ms| step.poll_deadline(tick_ms.max(self.earliest_ms)))
     }
 
     /// Notes that the tick has bundled the batches of `payer_count` payers.
