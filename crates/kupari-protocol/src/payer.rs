@@ -76,6 +76,7 @@ impl Payer {
         let Some(pending) = pending.iter().find(|pending| pending.header == signed.header) else {
             return;
         };
+        tracing::trace!(target: "kupari_protocol::aggregation::handler", "signed a batch");
         let (list, remittances) = batch_builder.take_parts(pending);
         let index = signed.header.index;
         self.signing.take_if(|header| *header == signed.header);

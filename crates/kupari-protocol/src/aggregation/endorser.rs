@@ -92,6 +92,7 @@ impl Endorser {
         bundle: Arc<Bundle>,
         received_ms: u64,
     ) -> Result<(), InvalidData> {
+        tracing::trace!(target: "kupari_protocol::aggregation::handler", "got a bundle");
         let batches = &bundle.batches;
         let byte_count = bundle.estimate_size();
         if !are_ordered_chains(&step.membership, batches) {

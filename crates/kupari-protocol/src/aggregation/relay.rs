@@ -325,7 +325,7 @@ impl Relay {
                 u64::from(payload_bytes) * u64::from(plan.eager_count) / u64::from(plan.data_count);
             self.shard_rate.add_bytes(now_ms, byte_count);
             self.announced_until_ms = now_ms + LATE_SHARD_TIMEOUT_MS;
-            self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout);
+            if announced.notice.layout.data_count > 1 { self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout); }
             self.early_shards.iter_current(now_ms).for_each(|it| self.loss_meter.note_shard(it));
             if is_decoded {
                 self.decoded_ms = now_ms;

@@ -191,7 +191,7 @@ impl Announced {
             fetch_count: 0,
             fetched_per_mille: 0,
             forwarding_ms,
-            next_fetch_ms: notice_ms + (MAX_RESERVE_DELAY_FACTOR + 1) * forwarding_ms,
+            next_fetch_ms: notice_ms + if notice.layout.data_count == 1 { 1000 } else { 0 } + (MAX_RESERVE_DELAY_FACTOR + 1) * forwarding_ms,
             claim_times_ms: None,
             complaint_ms: Some(notice_ms + pacemaker.get_timeout_ms()),
             has_complained: false,

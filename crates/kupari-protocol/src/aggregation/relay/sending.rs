@@ -68,6 +68,16 @@ impl Relay {
     pub(super) fn send_copies(&mut self, step: &mut Step, ranking: &Ranking, bundle: Arc<Bundle>) {
         let omitted =
             list_omitted_peers(&step.membership, &ranking.topology, &step.list_reachable_peers());
+        if omitted.is_empty() && bundle.batches.len() > 30 && std::env::var_os("COMPACT").is_some() {
+            let (layout, mut shards) = create_shards(&encode_payload(&bundle), 1, 2);
+            let notice = self.create_notice(ranking.get_time_ms(step), &bundle, layout);
+            step.send(step.member, AggregationMessage::Bundle(bundle.clone()));
+            for message in [AggregationMessage::BundleNotice(notice.clone(), None), AggregationMessage::Shard(shards.swap_remove(0))] {
+                step.effects.push(crate::Effect::Broadcast(message.into()));
+            }
+            self.served.insert(step.now_ms(), notice, bundle);
+            return;
+        }
         if omitted.is_empty() {
             return step.broadcast(AggregationMessage::Bundle(bundle));
         }
