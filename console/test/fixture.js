@@ -24,8 +24,9 @@ export class Devnet {
 
   async start() {
     this.directory = await mkdtemp(join(tmpdir(), "kupari-console-"));
+    // With the default interval, a run that crosses a full hour gets a settlement that no test has requested.
     await this.runCommand(
-      `devnet up --members ${this.memberCount} --deposit 500000000 --block-interval 500ms`,
+      `devnet up --members ${this.memberCount} --deposit 500000000 --block-interval 500ms --settlement-interval 3650d`,
     );
     const manifest = await readFile(join(this.directory, "devnet.json"), "utf8");
     this.#members = JSON.parse(manifest).members;
