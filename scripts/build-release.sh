@@ -16,7 +16,7 @@ name=kupari-$("$kupari" --version | cut -d' ' -f2)-$(rustc --print host-tuple)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/$name"
-cp -r ./*.md docs journal packaging "$staging_directory/$name"
+cp -r ./*.md docs internals journal packaging "$staging_directory/$name"
 "$kupari" reference >"$staging_directory/$name/docs/reference.md"
 strip --strip-debug -o "$staging_directory/$name/kupari" "$kupari"
 tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner \

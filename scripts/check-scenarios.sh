@@ -20,4 +20,4 @@ fi
 scripts/build-next-release.sh "$next_directory"
 [[ ${1:-} != --build-only ]] || exit 0
 cargo test --workspace --locked --no-run --quiet
-exec scripts/run_scenarios.py --jobs "$((($(nproc) * 5 + 7) / 8))" "$@"
+exec scripts/run_scenarios.py --jobs "$((($(nproc) * 3 + 3) / 4))" "$@"

@@ -27,7 +27,7 @@ def list_anchors(page: Path) -> set[str]:
 
 
 def find_broken_links() -> Iterator[str]:
-    for pattern in ("*.md", "docs/**/*.md", "fixtures/*.md", "journal/**/*.md"):
+    for pattern in ("*.md", "docs/**/*.md", "internals/*.md", "fixtures/*.md", "journal/**/*.md"):
         for page in ROOT.glob(pattern):
             for path, anchor in LINK_PATTERN.findall(page.read_text()):
                 target = page.parent / path if path else page

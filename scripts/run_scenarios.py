@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the cases of tests/scenarios on real processes. docs/testing.md has the conventions."""
+"""Runs the cases of tests/scenarios on real processes. internals/testing.md has the conventions."""
 
 import argparse
 import fnmatch

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Starts a fresh devnet in DIRECTORY, runs `kupari soak` on it with the other arguments, and stops
-# it. The data, the logs and the results stay. See docs/devnet.md.
+# it. The data, the logs and the results stay. See internals/benchmark.md.
 #
-# Usage: [MEMBERS=300] [SETTLEMENT_INTERVAL=1h] scripts/soak.sh DIRECTORY [--absence 2m ...]
+# Usage: [MEMBERS=300] [REPLICAS=1] [SETTLEMENT_INTERVAL=1h] scripts/soak.sh DIRECTORY [--absence 2m ...]
 set -euo pipefail
 
 directory=${1:?the first argument must be a new directory}
@@ -26,7 +26,7 @@ trap '"$kupari" devnet down --directory "$directory"' EXIT
 {
     echo "settlement interval: $interval"
     # The cheater's closing window ends just after the survivor's turn, within the run.
-    "$kupari" devnet up --directory "$directory" --members "${MEMBERS:-300}" \
+    "$kupari" devnet up --directory "$directory" --members "${MEMBERS:-300}" ${REPLICAS:+--replicas "$REPLICAS"} \
         --settlement-interval "$interval" --closing-window 4m
     "$kupari" soak --directory "$directory" "$@"
 } 2>&1 | tee "$directory/soak.log"

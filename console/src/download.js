@@ -27,7 +27,7 @@ export const RECEIPT_FORMAT = {
   label: "Download receipt",
   query: {},
   extension: "json",
-  ending: /[^\\]"}$/,
+  ending: /[^\\]"}}?$/,
 };
 
 /**

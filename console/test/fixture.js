@@ -10,7 +10,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
-const EXECUTABLE = process.env.KUPARI ?? join(import.meta.dirname, "../../target/debug/kupari");
+export const EXECUTABLE =
+  process.env.KUPARI ?? join(import.meta.dirname, "../../target/debug/kupari");
 /** How long a test waits for something that must happen. No test asserts speed. */
 export const TIMEOUT_MS = 60_000;
 
@@ -23,8 +24,9 @@ export class Devnet {
 
   async start() {
     this.directory = await mkdtemp(join(tmpdir(), "kupari-console-"));
+    // With the default interval, a run that crosses a full hour gets a settlement that no test has requested.
     await this.runCommand(
-      `devnet up --members ${this.memberCount} --deposit 500000000 --block-interval 500ms`,
+      `devnet up --members ${this.memberCount} --deposit 500000000 --block-interval 500ms --settlement-interval 3650d`,
     );
     const manifest = await readFile(join(this.directory, "devnet.json"), "utf8");
     this.#members = JSON.parse(manifest).members;
@@ -104,14 +106,25 @@ export async function runKupari(...values) {
   return (await promisify(execFile)(EXECUTABLE, values)).stdout;
 }
 
-/** Launches `$CHROMIUM`, or else `chromium` from the search path. */
-export function launchBrowser() {
-  const paths = (process.env.PATH ?? "").split(delimiter).map((it) => join(it, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? paths.find(existsSync);
-  if (executablePath === undefined) {
-    throw new Error("chromium is not on PATH; install it or set CHROMIUM");
+/**
+ * Returns the value of the environment `variable`, or else the path of `program` on the search path.
+ * @param {string} program
+ * @param {string} variable
+ */
+export function findProgram(program, variable) {
+  const paths = (process.env.PATH ?? "").split(delimiter).map((it) => join(it, program));
+  const path = process.env[variable] ?? paths.find(existsSync);
+  if (path === undefined) {
+    throw new Error(`${program} is not on PATH; install it or set ${variable}`);
   }
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return path;
+}
+
+export const CHROMIUM_OPTIONS = ["--disable-gpu", "--disable-quic"];
+
+export function launchBrowser() {
+  const executablePath = findProgram("chromium", "CHROMIUM");
+  return chromium.launch({ executablePath, args: CHROMIUM_OPTIONS });
 }
 
 /**

@@ -49,7 +49,7 @@ testSpending("an invoice is not paid again while its payment is forgotten", 200n
   await devnet.runCommand("devnet wipe --node 0");
   await devnet.runCommand("devnet restart --node 0");
   await page.locator("#warnings").getByText("For your administrator").click();
-  await page.locator("#warnings").getByText("the ids that a rollback lost").waitFor();
+  await page.locator("#warnings").getByText("the ids that a rollback lost").first().waitFor();
   await enterPayment(page, { amount: "2", payee: "member-2", invoice: "FORGOTTEN-1" });
   const result = page.locator("#pay-error:not(:empty), #dialog-title");
   assert.match(await result.innerText(), /^Not sent\..*forgot/);

@@ -67,3 +67,16 @@ Refunds came later, and were not measured.
 
 The payer's node spends 0.25 to 0.5 µs more per payment, which is 3.8% over all rounds and 6.8% in the worst. Only the payer's own nodes do any of this work, and in
 the whole network the difference is below the noise. Finality was not compared, because the machine was overloaded. Instructions could not be counted: the machine has no counters, and the node crashes under Valgrind.
+
+### A token with limits against one without
+
+The same release build ran two devnets of four members and ten nodes at once, so that both met the same noise from a load average near 100. One got the benchmark's load through the tokens of its configuration files.
+The other got it through replicated tokens with a limit per payment and per day, an approval threshold, a list of payees and an expiry. They swapped roles in each of six rounds of 12 s.
+Four members overstate the tokens' share, because only the payer's nodes check them.
+
+| CPU time of all nodes per payment, in µs | Without limits | With limits | Over all rounds | Worst round |
+|---|---|---|---|---|
+| Bulk calls, 20,000 payments per second | 55.2, 58.0, 63.4, 58.8, 52.9, 59.7 | 55.4, 59.4, 56.4, 56.3, 51.5, 63.8 | -1.5% | +6.9% |
+| Single calls, 2,000 per second | 536, 514, 509, 394, 331, 340 | 546, 497, 506, 404, 338, 324 | -0.3% | +2.5% |
+
+The cost is below the noise. The median finality differed by up to 29% between the two, in both directions, so this machine cannot show 5% of it.

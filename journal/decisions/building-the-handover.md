@@ -19,6 +19,7 @@ The aggregator keeps one set of shares per epoch and checks the earlier first, s
 
 A leader's roles cache the committee: the aggregators' order, relay groups, clock votes, and the reports of a recovery. Updating each in place would put a rule into every role, and a missed one would count a former member's vote.
 So a leader takes new epochs in place, for verifying and signing, and the node builds all roles again once a new committee is committed. That is the tested path of a change of leader, without its new links. It costs each payer one skip.
+That [proved too slow](membership-under-load.md#the-spike), and the roles now stay.
 Messages that count toward a quorum are dropped in one place, unless their sender is in the committee.
 
 We had assumed that only the quorum depended on the committee's size. The first simulated departure panicked, because the aggregators' tables had the committee's length and were indexed by account.
@@ -33,9 +34,9 @@ So every record of the old committee is below every claim in the new one. This v
 
 ## What is not built
 
-- **A takeover does not need a fresh view.** A pair that restarts during a ledger outage has none, and would stop. The fault model has the assumption that this costs.
+- **A takeover does not need a fresh view.** A pair that restarts during a ledger outage has none, and would stop. It only needs one that is [younger than a closing window](membership-under-load.md#the-designs-counterexamples).
 - **Closed and slashed members do not leave by themselves.** A departure from four members leaves a committee that tolerates no absence, and `kupari close` was documented to change no quorum. Any one owner removes them instead.
-- **A receipt has no ancestor path**, so its verifier relies on the committee of its epoch. The fault model says so.
+- A receipt's [ancestor path](ancestor-paths.md) came later.
 - A member cannot request a handover that keeps the committee. One follows each departure by itself.
 
 ## Rules that the models did not have

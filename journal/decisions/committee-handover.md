@@ -62,4 +62,16 @@ The model checks that no conflicting headers are saved, that each payee can sett
 | On request: one member grows to two and shrinks again, or grows to four | 1,039,538 and 863,224 |
 
 It has one payer, two indexes, two handovers, one rollback and committees of one to six, never all at once. It has no funds, skips, later generations or uploads, and assumes that stale views are detected.
-Three of the prototype's configurations, of 15 to 29 million states, were not ported. Votes, admission and dissolution are not modelled.
+Three of the prototype's configurations, of 15 to 29 million states, were not ported. 
+## Votes, readiness and dissolution
+
+These were modelled after they were built, in `kupari-models/src/votes/`, and the search found no hole. It has four founders and a candidate, whose nodes may stop and whose owners may vote, close, leave and dissolve at any time.
+It checks that a motion has a quorum of one committee within one closing window, that f falls only by a vote, that a handover needs no member that has long stopped, that a working network is never dissolved,
+and that any one owner can dissolve a network without a quorum. Each of its 14 rules has a mutation that fails.
+
+| Configuration | States |
+|---|---|
+| An admission, an eviction, or a vote for a lower f, each with up to two departures | 745,086, 583,212 and 150,417 |
+| Three of four may leave | 361,191 |
+
+It has one motion per search, no second handover after a departure, and no key changes. Address records and the witnesses' handling of seals and closings have no model.

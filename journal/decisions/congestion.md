@@ -89,3 +89,36 @@ That value was not measured. The slow pace is enough if it starts early, so what
 **The price.** Byzantine members can signal falsely, or delay their shards, and so keep the network at the slow pace. A threshold above f would ignore every site of under a third of the members.
 
 **Still not built.** A compact log record for a bundle that is partly applied, which would remove the third step of the loop.
+
+## The probe
+
+The late shards say neither where the delay is nor whether it lasts, so a quick trigger was noisy and a strict one slow. They now only start a probe of the member's own site,
+which takes about 250 ms. The [rules](../../internals/uneven-links.md#congestion) replace those of the section above.
+
+We hoped that relief for the congested members alone would do, because false signals would then harm only their senders. In the simulator, with the largest site capped for 10 s, one run each:
+
+| Reaction to the probe's signal | p99 in ms |
+|---|---|
+| Signallers neither relay nor aggregate | 10,322 |
+| The same, with an interval of 200 ms and long timeouts | 9,466 |
+| No turns, an interval of 400 ms and one batch in flight | 1,555 |
+| That, and no relay duty (chosen) | 1,352 |
+
+**Relief alone fails on the downlink.** A machine still receives three copies of each bundle and 4.5 followers' logs, about two thirds of 25 Mbit/s, and the backlog of the first second fills the rest.
+A member cannot take fewer bytes and still endorse, and the quorum needs the largest site. A site of fewer than f members cannot be told from liars, so the longer interval stays open to them.
+Their signals no longer change the other members' timeouts or windows.
+
+On 100 machines, the last variant had windows of 1,444, 1,467, 1,493, 1,113, 1,305, 1,182, 1,179 and 1,180 ms while the cap visited all five sites, in one run of 80 s. Of the first site's 120 members, 116 signalled within
+a second of the cap, and the network slowed after 0.7 s.
+
+**Busy processors still caused signals:** about 15 in 40 s of a healthy run, 19 during bursts, and 45 when three machines vanished. In a later failover they passed the threshold of 25. They came from a few machines in all sites. So
+only sites in which most members signal now count toward the interval, and a node whose own timers are late discards its probe.
+
+**A signal needs a trial period.** Relief hides the congestion from the probe. With a lifetime of 8 s, relay duty and the short interval returned together under the cap, and a simulated window reached 2.5 s.
+A signaller now relays again for the last 8 s of its signal, while the interval is still long. Two simulated seeds then had worst windows of about 1.1 s, and [100 machines had 2.8 s](../measurements/congestion-and-failover.md#the-probe-and-the-new-catch-up).
+
+| Option that lost, on paper | Why not |
+|---|---|
+| The kernel's count of retransmissions | A tail loss probe counts as one, and a stall of 5 ms causes it within a site. The simulator has no such counter. |
+| A timestamp in each shard | A load that starts under a cap has no baseline for the one-way delay. |
+| An echo behind every relay's burst | It adds a tenth to the packets of a healthy network. |

@@ -25,7 +25,7 @@ A payer can leave a lock uncertified for ever, so members must be able to seal i
 - A mark never rises. It falls to the member's highest remaining index when locks are released.
 - **While a demand is pending**, watchers upload whenever their head of that payer is above both the accepted head and their last upload. That includes skips and empty headers.
 - **Once a seal is one closing window old, an insolvent head no longer blocks a member's report.** A head is insolvent if the member's own checkpoint must omit it, after the member has merged the accepted cut.
-  That happens only after an earlier seal has [omitted a saved payment](../../docs/ledger.md#a-seal-that-omits-a-saved-payment). Until then a deposit can still save the payments, as in any other seal.
+  That happens only after an earlier seal has [omitted a saved payment](../../internals/ledger.md#a-seal-that-omits-a-saved-payment). Until then a deposit can still save the payments, as in any other seal.
 
 ### The payer
 

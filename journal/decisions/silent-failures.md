@@ -51,3 +51,21 @@ The dials are the likely cause, so they now take five minutes. That was not meas
 **The target of 2 s is still missed, and the handshakes were not the only cause.** A new leader has missed about a second of bundles, and a cut for those is several times their size. In the last run, its first request went to a
 peer that was taking over too. The second was answered after 1.0 s, and the next request followed 1.6 s later, presumably after the verification. Near peers keep the latest 32 bundles in compact form, so
 sending those with their certificates would be about a fifth of the bytes. That was not built.
+
+## The catch-up
+
+In the simulator, a trio's takeover cost under a second without any change, so the question for 100 machines was what it lacks. Debug logs and profiles of the machines that got the new leaders showed this loop:
+
+1. **Packets take the cores.** Each new leader exchanged about 40 packets with every member: witness rounds, greetings, three pings each way, a sweep and link reports. Three of them took a two-core machine
+   from 60% idle to none for 4 to 8 s. In the first second, about two thirds of the time went to the kernel and the tunnel. The packet count is derived from the code, and was not captured.
+2. **Repair credit took the busy receiver for a queue.** An update of 360 KB from the same site took 0.5 to 5 s. The leader asked two or three further peers meanwhile, and verified each answer.
+3. **The first update came too early.** It lacked the bundles in flight, whose shards had gone to the old leader. The second then repeated all that had arrived since.
+4. **The leader declared its link overloaded,** and got no shards for 2 s, twice. It also left the working aggregator, whose certificates it could not apply.
+
+The [rules](../../internals/uneven-links.md#catch-up-after-a-takeover) address the last three. For the first, a link that has been passive needs no confirming pings, the dead links of a new leader cause no sweep, and
+the link to a replaced leader turns passive. Followers now dial quickly while their member is idle, because a failure in a network's first five minutes found few passive links.
+
+**Packing the update was not enough.** It shrank one of 826 batches from 569 to 211 KB. With that, and a second request right after the first, three runs had worst windows of 5.1, 2.1 and 6.1 s. Sending the bundles in the shards' compact form
+would halve it again, but needs the exact cut of the request to decode, and fails on a fork.
+
+With all the changes, three takeovers had windows of 1.5, 1.7 and 1.8 s, but the [return of the machines](../measurements/congestion-and-failover.md#the-probe-and-the-new-catch-up) once cost 2.7 s.

@@ -5,7 +5,7 @@
 With a third of 300 members behind far, thin links, release 0.1.0 had a p99 of 49 s at 6,000 payments/s. Relays were chosen at random, so most
 shards crossed a long link. A member that missed a bundle asked a far peer for a cut, three times as large, over the same link. More members then
 missed bundles. Switches that were told each member's site brought the p99 to 0.9 s. The work was to get that result from measurement, on any shape
-of network, with members that lie. [Uneven links](../../docs/uneven-links.md) describes the result.
+of network, with members that lie. [Uneven links](../../internals/uneven-links.md) describes the result.
 
 ## Options
 

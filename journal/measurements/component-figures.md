@@ -82,7 +82,7 @@ finality was 0.45 to 0.5 s.
 | Leader killed, three nodes | 0.46 to 0.78 s | 1.4 to 1.7 s | 1.6 to 2.0 s |
 | Leader killed, two nodes | 0.88 to 1.11 s | 2.2 to 2.4 s | 2.4 to 2.6 s |
 
-In one run on [150 machines](../../docs/many-machines.md) with 80 ms round trips, three machines lost power, and the slowest payment took 4.5 s.
+In one run on [150 machines](../../internals/many-machines.md) with 80 ms round trips, three machines lost power, and the slowest payment took 4.5 s.
 
 A failover takes 299 handshakes, for a pair two round trips to its witnesses, and then up to three certificates in a row. So it
 follows the network's finality.
@@ -103,7 +103,7 @@ The runs lasted two minutes, and were measured on version 0.1.0, on a 32-core AM
 | Seed 12, with `--max-direct-bytes 900000` in `UP_ARGUMENTS`, so that large bundles travel as shards | 720,000 of 720,000 | 0 | 1.1 s | 6.9 s | 8.6 s |
 | [99 Byzantine members](../../docs/byzantine.md); all 16 attacks of that version occurred, and 14 members were slashed | 720,000 of 720,000 | 0 | 1.4 s | 4.9 s | 6.9 s |
 
-The seeded runs' percentiles exclude the 13,931 and 13,552 payments whose payer or payee was [offline](../../docs/devnet.md#results). From the
+The seeded runs' percentiles exclude the 13,931 and 13,552 payments whose payer or payee was [offline](../../internals/benchmark.md#results). From the
 member's return, their p99 was 5.1 s and 4.8 s.
 
 ## Repair on a thin uplink

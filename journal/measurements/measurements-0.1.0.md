@@ -35,7 +35,7 @@ Each figure is one run of 20 s with `--no-settle` and steal under one core, unle
 | 99 members paused | payments continue | 2 s | 495 ms | Goal met |
 | 99 members [Byzantine](../../docs/byzantine.md), `--attacks silence`; commit `4254ea7` | promises hold | 2 s | 419 ms, over only two or three turns | Goal met |
 | The same with [all attacks](../../docs/byzantine.md#measured-finality), 40 s; commit `d63564a` | promises hold | 2 s | 1,362, 1,480, 2,419 ms | Goal met in two of three runs |
-| The [active node is killed](../../docs/recovery.md#timing-a-failover), of three | 2 s | 1 s | Pays again after 0.94, 1.06, 1.14 s | Goal met in one of three runs |
+| The [active node is killed](../../internals/recovery.md#timing-a-failover), of three | 2 s | 1 s | Pays again after 0.94, 1.06, 1.14 s | Goal met in one of three runs |
 | The same, of two; commit `4254ea7` | 2 blocks | 1 block | Pays again after 31.0 s | Goal missed by 1 s |
 | A member returns after an hour | 30 s; 5 min | 5 s; 1 min | Pays after 2.0-2.3 s. Feed complete after 48 s; the busiest payee's after 228 s | Goal met, except for the busiest payee's feed |
 | One member alone settles an hour | 10 blocks | 1 block, 500 KB | 21.7 million payments in 426 KB, included 1 block after submission and 6 after the attack | Goal met from submission |

@@ -5,14 +5,14 @@ cargo build --release -p kupari
 scripts/soak.sh /var/tmp/hour --catch-up-timeout 10m   # 70 minutes, 45 GB of disk, 35 GB of memory
 ```
 
-This is one [soak test](../../docs/devnet.md#soak-test) in real time, measured on commit 59340fe (data version 6) like every figure on this page:
+This is one [soak test](../../internals/benchmark.md#soak-test) in real time, measured on commit 59340fe (data version 6) like every figure on this page:
 300 members as 750 processes, 6,000 payments/s of uneven traffic, and 30-second blocks. After 15 s, 20 members were killed for good, and three
 more for an hour. The load lasted 64 minutes. Then every node but one was killed, and a Byzantine member attacked the ledger.
 
 **All 23,130,000 payments were saved with no violation, and the ledger's settled balances equal the clients' sums for all 300 members.**
 
 The machine was a VM with 32 vCPUs (AMD EPYC, family 26), 125 GiB and ext4. Eight vCPUs also ran builds and tests at a lower priority, which slow a
-node through shared caches and cores. Bundles travelled [without relays](../../docs/many-machines.md#how-bundles-travel), and the network used 18 cores.
+node through shared caches and cores. Bundles travelled [without relays](../../internals/many-machines.md#how-bundles-travel), and the network used 18 cores.
 
 ## Finality, memory and disk
 

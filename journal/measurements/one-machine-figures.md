@@ -1,8 +1,8 @@
 # Figures on one machine, from version 0.1.0 to header format 3
 
 **Finality** runs from a payment's scheduled time until a client of the payee sees `payment.received`. The load is open loop,
-with fsync, signature checks and TLS on, and every run [checks every payment](../../docs/devnet.md#what-the-checker-checks). No run on this
-page had a violation. [Many machines](../../docs/many-machines.md) has its own page. The journal has the [exact builds](measurements-0.1.0.md)
+with fsync, signature checks and TLS on, and every run [checks every payment](../../internals/benchmark.md#what-the-checker-checks). No run on this
+page had a violation. [Many machines](../../internals/many-machines.md) has its own page. The journal has the [exact builds](measurements-0.1.0.md)
 of the figures for version 0.1.0.
 
 The machine is a VM with 32 vCPUs (AMD EPYC; for version 0.1.0, family 25, model 1, without AVX-512), 125 GiB and ext4 on a virtual disk, on a shared host. It
@@ -11,7 +11,7 @@ processes, at 6,000 payments/s of uneven traffic. No figure excludes a run's fir
 withheld during the load, in cores, from `/proc/stat`. More than about one core can double the p99.
 
 The figures under [At peak load](#at-peak-load) for 300 members are of this version. The others predate header format 3, which costs more CPU time at high rates. With
-[pipelining](../../docs/protocol.md#pace), the p99 on this machine was [1.8 to 4.8 s](cost-per-bundle.md#the-retry-storm) at 6,000 payments/s, and 13 to 14 s at 60,000.
+[pipelining](../../internals/protocol.md#pace), the p99 on this machine was [1.8 to 4.8 s](cost-per-bundle.md#the-retry-storm) at 6,000 payments/s, and 13 to 14 s at 60,000.
 
 ## At peak load
 
@@ -30,7 +30,7 @@ Each run saved and settled every payment. The first two rows alternated. This ve
 
 **A p99 under 2 s needs the cores.** With 7 to 9 of the 32 vCPUs lost as steal time, version 0.1.0 had a p99 of 1.9 to 3.7 s in six runs of 10 to 20 s.
 
-A devnet on one machine sends bundles directly. The [relays](../../docs/many-machines.md#how-bundles-travel) that nodes use by default
+A devnet on one machine sends bundles directly. The [relays](../../internals/many-machines.md#how-bundles-travel) that nodes use by default
 (`UP_ARGUMENTS='--max-direct-bytes 900000'`) save uplink capacity, and cost time on shared cores. With them, one run of 20 s on version 0.1.0 had a p50
 of 409 ms and a p99 of 1,065 ms (steal 0.3). One of 15 s at 100,000/s had a p99 of 6,382 ms (steal 3.5).
 
@@ -44,7 +44,7 @@ a member that stays offline are not in the figures.
 | 20 members killed, the aggregators first | 690 ms in the worst 10 s window |
 | 99 members paused | 495 ms |
 
-Other pages have the figures for [Byzantine members](../../docs/byzantine.md#measured-finality), a [failover](../../docs/recovery.md#timing-a-failover), and
+Other pages have the figures for [Byzantine members](../../docs/byzantine.md#measured-finality), a [failover](../../internals/recovery.md#timing-a-failover), and
 [memory, disk, catch-up and settlement over an hour](one-hour.md). These are the two fault schedules:
 
 ```sh

@@ -2,7 +2,7 @@
 
 On many machines the highest rate was 140,000/s, against a goal of 800,000. Two limits were known. With uneven traffic, member 0
 sends 16% of all payments and its one thread fell behind. With uniform traffic, a profile of the hosts was flat, and moving bytes
-took more CPU time than all of Kupari. Current figures are in [docs/many-machines.md](../../docs/many-machines.md).
+took more CPU time than all of Kupari. Current figures are in [docs/many-machines.md](../../internals/many-machines.md).
 
 ## The busiest payer's thread
 

@@ -1,6 +1,15 @@
-# Two designs that were built and left out
+# Designs that were built and left out
 
-Both commits are in this branch's history, through a merge that takes none of their changes.
+Each commit is in this branch's history, through a merge that takes none of its changes.
+
+| Commit | Has | Entry |
+|---|---|---|
+| 0c97e766 | A second batch per tick, other orders of shards, more parity, and the trace that compared them | [Busy machines](../decisions/busy-machines.md) |
+| f4ab779b | The other responses to congestion | [Congestion](../decisions/congestion.md) |
+| f21c846b | Compact copies of bundles on one machine | [Shared cores](../decisions/shared-cores.md) |
+| ea9b5781 | Payees that poll for hidden certificates | [Repair under attack](../decisions/repair-under-attack.md) |
+
+The two designs below were first left out, and later repaired and included.
 
 ## Repair under attack (5cf87a1c)
 
@@ -15,7 +24,7 @@ The question was whether it costs an honest network anything, because early slot
 | With it | 275, 279, 293 | 699, 472, 632 | 2,808, 584, 1,039 | 8,305, 2,025, 2,933 |
 
 Three runs do not prove a difference, but the tail was worse in two. The merged build also failed `offline_payee_keeps_the_ids_beyond_its_locked_prefix` and `uneven_networks_recover_from_overload_and_outage`.
-The next step is to take the repair without the changes to the slots, and to measure each alone.
+[A later design](../decisions/repair-under-attack.md#the-second-design) takes the repair without the changes to the slots.
 
 ## The light node and its gateway (653b8dcd)
 

@@ -63,9 +63,9 @@ These are inherent in the fault model, and the manual states each:
 |---|---|
 | A rollback forgets an id that was never saved, so a client that repeats a cancelled id gets it paid. A change that no header followed is undetectable in a plain copy | [recovery](../../docs/recovery.md#the-queue-after-a-rollback) |
 | Locks can split after every disk is rolled back | [recovery](../../docs/recovery.md#lost-disks) |
-| A node that is declared lost must not run. A pair's lone node has one disk | [replication](../../docs/replication.md) |
+| A node that is declared lost must not run. A pair's lone node has one disk | [replication](../../internals/replication.md) |
 | The ledger is one trusted process, and closing has a timing assumption | [ledger](../../docs/ledger.md#windows) |
-| Members see every payment's parties and amount. A receipt shows its neighbours | [operations](../../docs/operations.md#what-others-can-see) |
+| Members see every payment's parties and amount. A receipt shows its neighbours | [operations](../../docs/limits.md#what-others-can-see) |
 | The disk must honour syncs. A corrupt last frame looks like a torn write | [storage](../../docs/storage.md#repair) |
 
 ## Counterexample 4 could not fail reliably

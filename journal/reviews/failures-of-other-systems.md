@@ -1,7 +1,7 @@
 # Known failures of other systems
 
 Each of these happened to a deployed system or a library, and has a regression test here.
-`cargo test --workspace NAME` runs one. Capitalized names are checks of the [simulator](../../docs/testing.md),
+`cargo test --workspace NAME` runs one. Capitalized names are checks of the [simulator](../../internals/testing.md),
 which run after every step of every seed.
 
 | | Failure | Tests |

@@ -15,7 +15,7 @@ After each rollback and at the end, they submitted the earlier ids again, and co
 | [Integration](../../docs/integrating.md), [recovery](../../docs/recovery.md) | An id is paid at most once, and never after a reported failure. A saved payment arrives. A payer that loses every disk gets its ids back. |
 | [API](../../docs/api.md) | Feeds are ordered, have exact totals, and agree between nodes. Saved and settled balances equal the clients' sums. |
 | [Membership](../../docs/membership.md) | An admitted member can pay at once. Receipts and backups from before a key replacement stay valid. No honest member is slashed. |
-| [Replication](../../docs/replication.md#voting-before-the-history-is-copied) | A node without the whole history never treats an old id as new. The loss of one more disk is no rollback. |
+| [Replication](../../internals/replication.md#voting-before-the-history-is-copied) | A node without the whole history never treats an old id as new. The loss of one more disk is no rollback. |
 | [Ledger](../../docs/ledger.md#wallets) | A redemption needs the owner and the issuer, and executes once for each member and id. |
 | [Light accounts](../decisions/light-accounts-rules.md) | The first two rows hold with lost, restored and copied disks. An account can spend what it has received. |
 
@@ -39,11 +39,11 @@ The runs did not confirm that a payer's window had all 16 batches. It had 0 to 7
 |---|---|---|
 | 1 | A member that had been rolled back since the last handover abstained on every member admitted later. With two such members of four, or one and an offline member, the new member could not pay. | Fixed in `af395502`. The reproduction and seed 90102 then passed. |
 | 2 | Pause four of seven members while a payer has pending batches. Freeze its key, wipe it, resume the four, and replace the key. A paused payee can lack the ids of a sealed batch. The money arrives as a missing range, and the payer refuses payments that fit that sum until it is reconciled. | Open, without a test: 2 of 7 tries at `cce91f7c`, and 2 of 20 at `35d314fa`. The payee may close the frozen key's link before it has read it, which was not confirmed. The fault model's entry covers only a link that is down. |
-| 3 | Kill all members under load, restart them, and later wipe a light node. It waits for an archive until an operator gives up its ids. Archives sync once a second, so all of them can lack the same batch. | Open; 2 of 2 tries |
-| 4 | After one of four members is wiped, light payments stall for 3 to 22 s at a time, while members pay normally. That member sent 478 refusals in 36 s. By the code, only a light node's skip names a later block, so the abstention lasts for its session. | Open; 2 of 2 tries |
-| 5 | After a member replaced its key, 55 payments of one light payer were missing from its feed, and stayed in `unreported_minor` until the run ended. By the code, the new key cannot decrypt texts that were encrypted for the old one, and later payments wait behind those. | Open; one of three payers in one run |
-| 6 | `kupari receipt verify` rejects served receipts with "payer does not match proof" or the same for the payee. Every sampled receipt of a network without light accounts verified. | Open; 18 to 23 of 30 sampled receipts in each run |
-| 7 | `kupari restore` fails on a light node with "Is a directory", because it loads an address book that such a node lacks. | Open |
+| 3 | Kill all members under load, restart them, and later wipe a light node. It waits for an archive until an operator gives up its ids. Archives sync once a second, so all of them can lack the same batch. | 2 of 2 tries. Fixed in `35e92d70` by [acknowledgements](../decisions/light-archives.md). |
+| 4 | After one of four members is wiped, light payments stall for 3 to 22 s at a time, while members pay normally. That member sent 478 refusals in 36 s. By the code, only a light node's skip names a later block, so the abstention lasts for its session. | 2 of 2 tries. Fixed in `35e92d70`: every header names a recent block. |
+| 5 | After a member replaced its key, 55 payments of one light payer were missing from its feed, and stayed in `unreported_minor` until the run ended. By the code, the new key cannot decrypt texts that were encrypted for the old one, and later payments wait behind those. | One of three payers in one run. Fixed in `35e92d70`: a new key wraps the earlier exchange keys. |
+| 6 | `kupari receipt verify` rejects served receipts with "payer does not match proof" or the same for the payee. Every sampled receipt of a network without light accounts verified. | 18 to 23 of 30 sampled receipts in each run. Fixed in `753f2986`: the proof has the ledger's records. |
+| 7 | `kupari restore` fails on a light node with "Is a directory", because it loads an address book that such a node lacks. | Fixed in `35e92d70` |
 | 8 | `119e4a73` left the simulator uncompilable. | Fixed in `04d2d4ab` |
 
 A restored queue showed a cancelled id as held, as documented. Later runs confirmed and released 60 such ids, and none was paid.
@@ -55,7 +55,7 @@ The verdicts come from reading. Changes that only follow a renamed type or a new
 
 | Change | Verdict |
 |---|---|
-| The devnet's checker lets a pending payment get a higher sequence number after a seal. | Justified by [seals](../../docs/seals.md). A new test shows that it needs both the seal and the status. |
+| The devnet's checker lets a pending payment get a higher sequence number after a seal. | Justified by [seals](../../internals/seals.md). A new test shows that it needs both the seal and the status. |
 | It accepts a range for a closed account's balance, and subtracts the bonds of admitted members. | Justified, and unchanged for other accounts. The bond comes from the ledger's answer, so a wrong opening bond would pass. |
 | `check_recovery` needs each send queue to be empty in one of ten samples of the last second, instead of at its end. | Justified, because periodic messages continue. The deadline is the same, but a backlog that returns within that second would pass. It now runs with windows of 1 and 16, which is stricter. |
 | The load tests and `window.rs` use the default window, which is now 16. | As strict for the default. The latency limits are unchanged, and random seeds still draw windows of 1 and 3. |

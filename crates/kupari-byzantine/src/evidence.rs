@@ -42,11 +42,11 @@ pub struct Evidence {
     ban_counts: BTreeMap<String, u64>,
     slashed_members: BTreeSet<u16>,
     /// Descriptions of what must not happen.
-    pub violations: Vec<String>,
+    violations: Vec<String>,
 }
 
 impl Evidence {
-    /// Reads the counters of the Byzantine members, the logs of the honest ones, and the ledger.
+    /// Reads the counters of the local Byzantine members, the logs of the local honest ones, and the ledger.
     pub async fn collect(devnet: &Devnet, plan: &Plan) -> anyhow::Result<Self> {
         let mut evidence = Self::default();
         let accounts = devnet.ledger().get_accounts().await?;
@@ -54,7 +54,7 @@ impl Evidence {
             .log
             .attack_counts
             .extend(plan.list_assigned_behaviors().iter().map(|&behavior| (behavior, 0)));
-        for &member in plan.behaviors.keys() {
+        for &member in plan.behaviors.keys().filter(|&&it| devnet.is_local(NodeId::new(it, 0))) {
             let process = devnet.get_process(NodeId::new(member, 0));
             if process.get_pid().is_none() {
                 let log_tail = process.read_log_tail(3);
@@ -72,7 +72,7 @@ impl Evidence {
                 format!("{unsafe_count} endorsements of an overdraft or a double spend");
             evidence.violations.push(violation);
         }
-        for node in devnet.list_nodes() {
+        for node in devnet.list_local_nodes() {
             let log = fs::read_to_string(devnet.get_process(node).get_log_file())?;
             for (name, reason) in log.lines().filter_map(parse_ban) {
                 let peer = devnet.membership().registry.find_account(name);
@@ -84,6 +84,11 @@ impl Evidence {
             }
         }
         Ok(evidence)
+    }
+
+    pub fn check_violations(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.violations.is_empty(), "found {} violations", self.violations.len());
+        Ok(())
     }
 
     fn add_log(&mut self, log: AttackLog) {

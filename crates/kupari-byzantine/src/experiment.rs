@@ -6,16 +6,20 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use humantime::parse_duration;
 use kupari_devnet::{
-    BenchOptions, Devnet, DevnetOptions, Launcher, Load, WorkloadOptions, read_faults, run_bench,
+    BenchOptions, Devnet, DevnetOptions, Launcher, Load, Report, WorkloadOptions, read_faults,
+    run_bench,
 };
 use kupari_files::write_json;
 use kupari_node::clock::read_unix_time_ms;
-use kupari_protocol::{Tuning, rank_aggregators, rank_relays};
+use kupari_protocol::rank_relays;
 use kupari_sim::{Behavior, Scenario};
 use tempfile::TempDir;
 
 use crate::evidence::Evidence;
-use crate::plan::{PLAN_FILE, Plan, assign_behaviors, assign_scenario, list_behaviors};
+use crate::plan::{
+    DEFAULT_BUNDLE_RATE, DEFAULT_REQUEST_RATE, PLAN_FILE, Plan, assign_behaviors, assign_scenario,
+    find_turn_start_ms, list_behaviors, list_turns,
+};
 
 /// The time allowed for the start of each member, before the turn of `--first-aggregators`.
 const STARTUP_MS_PER_MEMBER: u64 = 100;
@@ -41,10 +45,10 @@ pub struct Args {
     #[arg(long, value_enum, conflicts_with_all = ["attacks", "first_aggregators"])]
     scenario: Option<Scenario>,
     /// Bundles per second that each `flood` member sends to every honest member.
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = DEFAULT_BUNDLE_RATE)]
     bundle_rate: u32,
     /// Requests per second that each `flood-requests` member sends.
-    #[arg(long, default_value_t = 1_000)]
+    #[arg(long, default_value_t = DEFAULT_REQUEST_RATE)]
     request_rate: u32,
     /// Payments per second among the honest members.
     #[arg(long, default_value_t = 1_000)]
@@ -95,12 +99,12 @@ pub async fn run_experiment(mut args: Args) -> Result<()> {
     };
     let launcher = Launcher { executable: std::env::current_exe()?, is_detached: false };
     let devnet = Devnet::create(directory, &options, launcher)?;
-    let (plan, first_turn_ms) = create_plan(&devnet, &args)?;
+    let plan = create_plan(&devnet, &args)?;
     write_json(&devnet.directory().join(PLAN_FILE), &plan)?;
     let devnet = devnet.with_external_members(plan.behaviors.keys().copied().collect())?;
 
     let result = tokio::select! {
-        result = run_attacks(&devnet, &plan, &args, first_turn_ms) => result,
+        result = run_attacks(&devnet, &plan, &args) => result,
         _ = tokio::signal::ctrl_c() => Err(anyhow::Error::msg("interrupted")),
     };
     devnet.kill_all()?;
@@ -114,8 +118,7 @@ pub async fn run_experiment(mut args: Args) -> Result<()> {
     result
 }
 
-/// Returns the plan, and the Unix time at which the turn of the first aggregator begins.
-fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
+fn create_plan(devnet: &Devnet, args: &Args) -> Result<Plan> {
     let Args { first_aggregators, attacks, bundle_rate, request_rate, seed, .. } = args;
     let (min_count, max_count) =
         (first_aggregators.len(), devnet.membership().committee.fault_tolerance());
@@ -126,33 +129,24 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
          ({min_count}) and at most {max_count} for {} members",
         args.members
     );
-    let rotation_ms = Tuning::default().rotation_ms;
-    let turn =
-        (read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
-    let mut ranking = rank_aggregators(devnet.membership());
-    ranking.rotate_left(turn as usize % args.members);
+    let start_ms =
+        find_turn_start_ms(read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64);
+    let ranking = list_turns(devnet, start_ms);
     // Two of each ranking, because an aggregator is never its own relay. The ranking may change
     // between now and the end of the load.
-    let load_end_ms = turn * rotation_ms + args.duration.as_millis() as u64;
+    let load_end_ms = start_ms + args.duration.as_millis() as u64;
     let first_relays = [read_unix_time_ms(), load_end_ms + RELAY_RANKING_MARGIN_MS]
         .map(|unix_ms| rank_relays(devnet.membership(), unix_ms).into_iter().take(2));
     let first_relays = Vec::from_iter(first_relays.into_iter().flatten());
     let behaviors = match args.scenario {
-        Some(scenario) => assign_scenario(ranking, count, scenario, *seed),
+        Some(scenario) => assign_scenario(devnet, ranking, count, scenario, *seed),
         None => assign_behaviors(ranking, &first_relays, count, first_aggregators, attacks, *seed),
     };
-    let load_times_ms = turn * rotation_ms..load_end_ms + 1;
-    let plan = Plan {
-        behaviors,
-        bundle_rate: *bundle_rate,
-        request_rate: *request_rate,
-        seed: *seed,
-        load_times_ms,
-    };
-    Ok((plan, turn * rotation_ms))
+    let plan = Plan::new(behaviors, *seed, start_ms, args.duration);
+    Ok(Plan { bundle_rate: *bundle_rate, request_rate: *request_rate, ..plan })
 }
 
-async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u64) -> Result<()> {
+async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args) -> Result<()> {
     let workload = WorkloadOptions::new(args.rate, args.duration);
     let options = BenchOptions {
         load: Load::Generated(WorkloadOptions { seed: args.seed, ..workload }),
@@ -163,13 +157,7 @@ async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u
     devnet.start_external_members("member")?;
     devnet.up().await?;
     if !args.first_aggregators.is_empty() || args.scenario.is_some() {
-        match first_turn_ms.checked_sub(read_unix_time_ms()) {
-            Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
-            None => tracing::warn!(
-                late_ms = read_unix_time_ms() - first_turn_ms,
-                "the turn of the first aggregator began before the network was ready"
-            ),
-        }
+        wait_for_load_start(plan).await;
     }
     let (report, _) = run_bench(devnet, &options).await?;
     let evidence = Evidence::collect(devnet, plan).await?;
@@ -178,11 +166,25 @@ async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u
     } else {
         print!("{report}{evidence}");
     }
-    let violation_count = report.violation_count + evidence.violations.len() as u64;
-    ensure!(violation_count == 0, "found {violation_count} violations");
+    evidence.check_violations()?;
+    check_report(&report, args.faults.is_some())
+}
+
+pub async fn wait_for_load_start(plan: &Plan) {
+    match plan.load_start_ms.checked_sub(read_unix_time_ms()) {
+        Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
+        None => tracing::warn!(
+            late_ms = read_unix_time_ms() - plan.load_start_ms,
+            "the turn of the first aggregator began before the network was ready"
+        ),
+    }
+}
+
+pub fn check_report(report: &Report, has_faults: bool) -> Result<()> {
+    ensure!(report.violation_count == 0, "found {} violations", report.violation_count);
     let exits = &report.resources.unexpected_exits;
     ensure!(exits.is_empty(), "the honest nodes {exits:?} exited");
     let unsaved_count = report.submitted_count - report.saved_count;
-    ensure!(unsaved_count == 0 || args.faults.is_some(), "{unsaved_count} payments were not saved");
+    ensure!(unsaved_count == 0 || has_faults, "{unsaved_count} payments were not saved");
     Ok(())
 }

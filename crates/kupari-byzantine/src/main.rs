@@ -6,6 +6,7 @@
 
 mod evidence;
 mod experiment;
+mod hosts;
 mod member;
 mod plan;
 mod script;
@@ -15,6 +16,9 @@ use std::path::PathBuf;
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Benchmarks the honest members of a new local network while the others attack it.
 #[derive(Parser)]
@@ -40,6 +44,9 @@ enum Server {
     Member(Run),
     /// Plays members of an existing devnet, with one JSON command per line of standard input.
     Script(script::Args),
+    /// Plays a scenario in a devnet that was created with --hosts.
+    #[command(subcommand)]
+    Hosts(hosts::Command),
 }
 
 #[derive(clap::Subcommand)]
@@ -69,6 +76,7 @@ fn main() -> anyhow::Result<()> {
         Some(Server::Node(Run::Run { config })) => kupari_node::run_node(&config),
         Some(Server::Ledger(command)) => run_ledger(command),
         Some(Server::Script(args)) => script::run_script(args),
+        Some(Server::Hosts(command)) => hosts::run_command(command),
         Some(Server::Member(Run::Run { config })) => member::run_member(&config),
     }
 }

@@ -19,7 +19,7 @@ use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions};
-use kupari_sim::{Behavior, is_censored};
+use kupari_sim::{Behavior, RelayBypass, is_censored};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{LedgerView, ObservedView};
 use tokio::time::{Instant, sleep_until};
@@ -43,6 +43,7 @@ struct Member {
     links: Links,
     ledger: LedgerLink,
     attacker: Attacker,
+    relay_bypass: RelayBypass,
     clock: Clock,
 }
 
@@ -97,7 +98,14 @@ impl Member {
         let ledger = LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), 0);
         let view = LedgerView::from_genesis(&setup.membership).into();
         ledger.set_observed_view(ObservedView { view, signature: None });
-        Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), clock })
+        Ok(Self {
+            cores,
+            links,
+            ledger,
+            attacker: Attacker::new(setup.clone(), plan),
+            relay_bypass: RelayBypass::default(),
+            clock,
+        })
     }
 
     fn handle_input(&mut self, create_input: impl Fn() -> Input) -> Result<()> {
@@ -173,6 +181,11 @@ impl Member {
                     }
                     _ => continue,
                 };
+                if let Some(bundle) =
+                    self.relay_bypass.find_bundle(&core.node, &self.links.behaviors, &message)
+                {
+                    self.links.send_corrupted(None, bundle);
+                }
                 self.attacker.observe_own_message(&mut self.links, &message);
                 self.links.send_corrupted(recipient, message);
             }

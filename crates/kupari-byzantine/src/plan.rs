@@ -1,9 +1,12 @@
 //! Which members are Byzantine, and what each of them does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use kupari_devnet::Devnet;
+use kupari_protocol::{Tuning, rank_aggregators};
 use kupari_sim::Behavior::{self, *};
-use kupari_sim::Scenario;
+use kupari_sim::{Scenario, iter_turns};
 use kupari_types::{AccountId, MemberSet};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -12,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 /// The file in the devnet's directory from which each Byzantine process reads the plan.
 pub const PLAN_FILE: &str = "byzantine.json";
+
+pub const DEFAULT_BUNDLE_RATE: u32 = 2;
+pub const DEFAULT_REQUEST_RATE: u32 = 1_000;
 
 /// The behaviors by the role that they corrupt. A member gets one of each role.
 const BEHAVIORS_BY_ROLE: [&[Behavior]; 5] = [
@@ -36,11 +42,26 @@ pub struct Plan {
     /// Requests per second from each member with [`FloodRequests`].
     pub request_rate: u32,
     pub seed: u64,
-    /// The Unix times of the load, if it starts as planned.
-    pub load_times_ms: std::ops::Range<u64>,
+    /// The Unix time at which the turn of the first aggregator begins, and with it the load.
+    pub load_start_ms: u64,
+    pub load_duration: Duration,
 }
 
 impl Plan {
+    pub fn new(
+        behaviors: BTreeMap<u16, Vec<Behavior>>,
+        seed: u64,
+        load_start_ms: u64,
+        load_duration: Duration,
+    ) -> Self {
+        let (bundle_rate, request_rate) = (DEFAULT_BUNDLE_RATE, DEFAULT_REQUEST_RATE);
+        Self { behaviors, bundle_rate, request_rate, seed, load_start_ms, load_duration }
+    }
+
+    pub fn get_load_end_ms(&self) -> u64 {
+        self.load_start_ms + self.load_duration.as_millis() as u64
+    }
+
     pub fn get_coalition(&self) -> MemberSet {
         self.behaviors.keys().copied().map(AccountId::from).collect()
     }
@@ -48,6 +69,16 @@ impl Plan {
     pub fn list_assigned_behaviors(&self) -> BTreeSet<Behavior> {
         self.behaviors.values().flatten().copied().collect()
     }
+}
+
+/// Returns the start of the first turn as aggregator at or after `unix_ms`.
+pub fn find_turn_start_ms(unix_ms: u64) -> u64 {
+    unix_ms.next_multiple_of(Tuning::default().rotation_ms)
+}
+
+/// Returns the members in the order of their turns, from the one at `unix_ms`.
+pub fn list_turns(devnet: &Devnet, unix_ms: u64) -> Vec<AccountId> {
+    iter_turns(&rank_aggregators(devnet.membership()), unix_ms).collect()
 }
 
 /// Gives `first_aggregators` to the first members of `ranking`, and deals `attacks` to random
@@ -79,13 +110,16 @@ pub fn assign_behaviors(
 
 /// Gives the behaviors of `scenario` to the members of `ranking` that have its hostile turns, and to random later ones.
 pub fn assign_scenario(
+    devnet: &Devnet,
     ranking: Vec<AccountId>,
     byzantine_count: usize,
     scenario: Scenario,
     seed: u64,
 ) -> BTreeMap<u16, Vec<Behavior>> {
+    let site_count = devnet.options().layout.as_ref().map_or(1, |layout| layout.sites.len());
+    let get_site = |member: AccountId| member.index() % site_count;
     let members =
-        scenario.select_members(ranking, |_| true, &mut Xoshiro256PlusPlus::seed_from_u64(seed));
+        scenario.select_members(ranking, get_site, &mut Xoshiro256PlusPlus::seed_from_u64(seed));
     let members =
         members.into_iter().take(scenario.get_byzantine_count(byzantine_count)).enumerate();
     members.map(|(index, member)| (member.0 as u16, scenario.list_behaviors(index))).collect()

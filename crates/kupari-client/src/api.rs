@@ -5,6 +5,7 @@ mod account;
 mod check;
 mod deposit;
 mod event;
+mod flatten;
 mod payment;
 mod problem;
 mod receipt;

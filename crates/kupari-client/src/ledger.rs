@@ -209,7 +209,10 @@ impl LedgerClient {
             let (latest, signature, entries) =
                 page.ok_or(LedgerError::Malformed(StatusCode::OK))?;
             if let Some(entries) = heads.add_page(&latest, entries) {
-                return Ok(LedgerUpdate { view: latest.into(), signature, entries });
+                return Ok(LedgerUpdate {
+                    entries,
+                    ..LedgerUpdate::from_view(latest.into(), signature)
+                });
             }
             (view, has_view) = (latest, true);
         }
@@ -236,6 +239,17 @@ impl LedgerClient {
     ) -> Result<Vec<(AccountId, Arc<LightRecord>, AccountStatus)>, LedgerError> {
         let request = self.connection.create_post_request("light-accounts", encode(&query));
         Ok(self.fetch_statement(request, |list: &LightList| list.query == query).await?.accounts)
+    }
+
+    /// Like [`Self::find_light_accounts`], but keeps the ledger's signature for a third party.
+    pub async fn fetch_signed_light_list(
+        &self,
+        query: LightQuery,
+    ) -> Result<LedgerSigned<LightList>, LedgerError> {
+        let request = self.connection.create_post_request("light-accounts", encode(&query));
+        let (status, body) = self.connection.send_request(request).await?;
+        let list: LightList = self.verify_statement(status, &body)?;
+        decode(&body).ok().filter(|_| list.query == query).ok_or(LedgerError::Malformed(status))
     }
 
     /// Shows the ledger a `view` that it published earlier. A ledger that no longer has that block

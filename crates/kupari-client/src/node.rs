@@ -12,6 +12,7 @@ use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
 pub use self::download::StatementDownload;
+pub use self::events::EncodedEventPage;
 use crate::api::{
     AccountPage, AccountQuery, Balance, BulkRequest, BulkResponse, BulkResult, Deposit, ErrorCode,
     Member, MemberList, NewBalanceAlert, NewDeposit, NewPayment, Payment, Problem, REPLAYED_HEADER,
@@ -168,8 +169,17 @@ impl NodeClient {
         let request = self
             .create_waiting_request(Method::POST, &["v1", "payments", "bulk"], wait)
             .query(query);
-        let response: BulkResponse =
-            fetch_json(request.json(&BulkRequest { payments: payments.into() })).await?;
+        let request = request.json(&BulkRequest { payments: payments.into() });
+        let body = JsonBody::read(send(request).await?).await?;
+        // Trying both variants of each row takes twice the time, and rejected rows are rare.
+        #[derive(serde::Deserialize)]
+        struct AcceptedRows {
+            data: Vec<Submission>,
+        }
+        if let Ok(AcceptedRows { data }) = body.parse() {
+            return Ok(data.into_iter().map(Ok).collect());
+        }
+        let response: BulkResponse = body.parse()?;
         let results = response.data.into_iter().map(|result| match result {
             BulkResult::Accepted(submission) => Ok(submission),
             BulkResult::Rejected { error } => Err(error),
@@ -324,10 +334,31 @@ async fn send(request: RequestBuilder) -> Result<Response, NodeError> {
     }
 }
 
+struct JsonBody {
+    status: u16,
+    json: String,
+}
+
+impl JsonBody {
+    async fn read(response: Response) -> Result<Self, NodeError> {
+        let status = response.status().as_u16();
+        // Checking the whole body at once spares the parser a check of each string.
+        match String::from_utf8(response.bytes().await?.into()) {
+            Ok(json) => Ok(Self { status, json }),
+            Err(error) => Err(NodeError::InvalidResponse { status, cause: error.to_string() }),
+        }
+    }
+
+    fn parse<T: DeserializeOwned>(&self) -> Result<T, NodeError> {
+        serde_json::from_str(&self.json).map_err(|error| NodeError::InvalidResponse {
+            status: self.status,
+            cause: error.to_string(),
+        })
+    }
+}
+
 async fn read_json<T: DeserializeOwned>(response: Response) -> Result<T, NodeError> {
-    let status = response.status().as_u16();
-    serde_json::from_slice(&response.bytes().await?)
-        .map_err(|error| NodeError::InvalidResponse { status, cause: error.to_string() })
+    JsonBody::read(response).await?.parse()
 }
 
 async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, NodeError> {

@@ -7,8 +7,8 @@ use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
     AccountView, ApplicationError, Block, FormatVersion, FraudProof, FraudProofError, Governance,
-    LedgerStatement, LedgerView, Lineage, NEWEST_FORMAT_VERSION, OpeningError, SettlementBlock,
-    SignedTransaction, Transaction, TransferKind, WalletTransfer,
+    LedgerStatement, LedgerView, Lineage, NEWEST_FORMAT_VERSION, OpeningError, SealedRows,
+    SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{
     AccountId, AccountMap, CertificateVerifier, Cut, CutError, Digest, Generation, Membership,
@@ -118,6 +118,8 @@ pub struct ContractState {
     pub(crate) legacy_restore: v7::RestoreState,
     #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) governance: Governance,
+    #[borsh(deserialize_with = "v7::decode_suffix")]
+    pub(crate) sealed_rows: SealedRows,
     #[borsh(deserialize_with = "v7::decode_suffix", serialize_with = "v7::encode_suffix")]
     pub(crate) light: LightState,
 }
@@ -184,6 +186,7 @@ impl Contract {
             },
             legacy_restore: v7::RestoreState::default(),
             governance: Governance::clone(&view.governance),
+            sealed_rows: SealedRows::default(),
             light: LightState::from_views(&membership, &view.light),
         };
         Self::from_state(membership, signer, state, merge_transfers(earlier_transfers, view))
@@ -216,6 +219,11 @@ impl Contract {
     /// Returns the merge of every accepted checkpoint.
     pub fn accepted_cut(&self) -> &Cut {
         &self.state.accepted
+    }
+
+    /// Returns the batches that recent seals have executed.
+    pub fn sealed_rows(&self) -> &SealedRows {
+        &self.state.sealed_rows
     }
 
     /// Returns every deposit and credit, in execution order, for storage.
@@ -295,6 +303,7 @@ impl Contract {
         if !self.state.is_halted {
             self.advance_demands();
             self.finish_seals();
+            self.expire_sealed_rows();
             self.expire_evidence();
             self.expire_votes();
             self.advance_handover();
@@ -351,6 +360,7 @@ impl Contract {
             Transaction::ConfirmApplication(application) => self.add_application(application),
             Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
             &Transaction::SupportVersion(version) => self.set_member_version(get_sender(), version),
+            Transaction::RequestHandover => Ok(self.request_handover(get_sender())),
             Transaction::Ready => Ok(self.add_ready(get_sender())),
             Transaction::ReportHandover { epoch, requests } => {
                 Ok(self.add_handover_report(get_sender(), *epoch, requests))

@@ -23,6 +23,20 @@ impl Contract {
         is_awaited && governance.ready_heights.insert(sender, height) != Some(height)
     }
 
+    /// Makes a handover wait for ready members, unless one does or `sender` has used its quota. Returns whether it did.
+    pub(crate) fn request_handover(&mut self, sender: AccountId) -> bool {
+        let (governance, height) = (&mut self.state.governance, self.state.height);
+        if !governance.can_request_handover(&self.membership, sender, height) {
+            return false;
+        }
+        let refill_heights = &mut governance.request_refill_heights;
+        refill_heights.retain(|_, refill_height| height < *refill_height);
+        let refill_height = refill_heights.entry(sender).or_insert(height);
+        *refill_height = compute_closing_height(&self.membership, *refill_height);
+        governance.is_handover_requested = true;
+        true
+    }
+
     /// Counts the report of `sender`, and keeps the highest of the pairs' `requests`. Returns whether
     /// the report is new.
     pub(crate) fn add_handover_report(
@@ -92,13 +106,16 @@ impl Contract {
         };
         let ready_members = MemberSet::from_iter(governance.ready_heights.keys().copied());
         if !self.membership.committee.has_quorum(&ready_members) {
-            governance.stall_height.get_or_insert(height);
+            // A request alone must not make the network dissolvable.
+            let is_required = governance.find_required_committee(&self.membership).is_some();
+            governance.stall_height =
+                is_required.then(|| governance.stall_height.unwrap_or(height));
             return;
         }
         governance.stall_height = None;
         if next.has_quorum(&ready_members) {
             (governance.ready_heights, governance.departures) = Default::default();
-            governance.next_fault_tolerance = None;
+            (governance.next_fault_tolerance, governance.is_handover_requested) = (None, false);
             governance.arrivals =
                 governance.arrivals.iter().filter(|&it| !next.contains(it)).collect();
             self.start_epoch(|roster| roster.start_handover(next));

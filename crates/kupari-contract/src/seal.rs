@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{FraudProof, LightLocks, Reservation, SealView};
-use kupari_types::{AccountId, Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberSet};
+use kupari_types::{
+    AccountId, Batch, CertifiedRows, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberSet,
+};
 
 use crate::{Contract, ExecutionError};
 
@@ -199,7 +201,7 @@ impl Contract {
     fn finish_seal(&mut self, payer: AccountId) {
         let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
         let account = &mut state.accounts[payer];
-        account.seal = None;
+        let candidates = account.seal.take().map_or_else(Vec::new, |seal| seal.candidates);
         account.finish_closing(state.height);
         state.governance.demanded_seals.remove(&payer);
         if account.reservation.is_some() {
@@ -211,6 +213,24 @@ impl Contract {
             state.checkpoint_height = state.height;
         }
         state.accepted.merge_entry(&entry);
+        // A light account's payees get their receipts from archives.
+        if !payer.is_light() && !candidates.is_empty() {
+            let heads = entry.head.certify_ancestors(candidates.iter().map(|it| it.signed()));
+            let rows = (heads.into_iter().zip(&candidates))
+                .filter_map(|(head, batch)| CertifiedRows::new(head.into(), batch));
+            state.sealed_rows.0.insert(payer, rows.collect());
+        }
+    }
+
+    /// The ledger may have the only copy of an executed batch, whose payees need its rows. Members copy
+    /// them together with the seal, so they are kept while it is the accepted head, for at most a closing window.
+    pub(crate) fn expire_sealed_rows(&mut self) {
+        let window = self.membership.config.genesis().parameters.closing_window_blocks;
+        let (accepted, height) = (&self.state.accepted, self.state.height);
+        self.state.sealed_rows.0.retain(|&payer, _| {
+            accepted.get_head(payer).is_some_and(|head| head.header().is_seal())
+                && height < accepted.get_block_height(payer).saturating_add(window)
+        });
     }
 
     /// Returns the outcome of the seal of `payer` if it ends in this block. A fork has none.

@@ -183,9 +183,9 @@ impl Checker<'_> {
         let workload = &self.history.workload;
         let mut is_received = vec![false; workload.payments().len()];
         for (member, payee) in self.history.members.iter().zip(0..) {
-            let mut latest_sequences = vec![0; self.history.members.len()];
+            let mut latest_sequences = BTreeMap::new();
             for arrival in &member.arrivals {
-                let latest = &mut latest_sequences[usize::from(arrival.payer)];
+                let latest = latest_sequences.entry(arrival.payer).or_default();
                 require!(
                     self,
                     arrival.sequence > *latest,

@@ -49,7 +49,7 @@ pub struct Resources {
     pub unexpected_exits: Vec<NodeId>,
 }
 
-/// The result of a run. `docs/devnet.md` defines the fields.
+/// The result of a run. `internals/benchmark.md` defines the fields.
 #[derive(Clone, Debug, Default, Serialize)]
 #[allow(missing_docs, reason = "the manual defines the fields")]
 pub struct Report {

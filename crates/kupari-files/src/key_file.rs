@@ -10,7 +10,11 @@ use kupari_types::crypto::SecretKeys;
 
 /// Stores a random seed at `path` with mode 0600. Never overwrites a file.
 pub fn create_key_file(path: &Path) -> Result<SecretKeys> {
-    let seed: [u8; 32] = rand::random();
+    write_key_file(path, rand::random())
+}
+
+/// Stores `seed` at `path` with mode 0600. Never overwrites a file.
+pub fn write_key_file(path: &Path, seed: [u8; 32]) -> Result<SecretKeys> {
     let write_seed = || -> io::Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(seed))?;

@@ -25,7 +25,7 @@ pub use formats::{
     read_json, read_text, read_toml, rewrite_json, write_json, write_private_json, write_toml,
 };
 pub use height_store::{HeightStore, read_uptime, read_uptime_ms};
-pub use key_file::{create_key_file, read_key_file};
+pub use key_file::{create_key_file, read_key_file, write_key_file};
 pub use open_file_limit::raise_open_file_limit;
 pub use registration::{
     NetworkTerms, Registration, assemble_network, find_currency_symbol, parse_currency,

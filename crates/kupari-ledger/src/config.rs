@@ -68,7 +68,7 @@ impl Config {
         self.mirror_address.clone().context(
             "the configuration has no mirror_address. The ledger stores each block on a second \
              machine before it publishes it: run kupari ledger mirror there, and set \
-             mirror_address = \"HOST:PORT\". See docs/ledger-mirror.md",
+             mirror_address = \"HOST:PORT\". See docs/ledger.md",
         )
     }
 }

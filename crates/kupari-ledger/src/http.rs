@@ -1,4 +1,4 @@
-//! The ledger's HTTP API. `docs/ledger.md` is the reference.
+//! The ledger's HTTP API. `internals/ledger.md` is the reference.
 
 mod access;
 mod capacity;

@@ -1,5 +1,6 @@
 //! The block loop: select, execute, commit, and only then publish.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -14,7 +15,7 @@ use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
-    AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
+    AcceptedHeads, BlockId, LedgerSigned, LedgerView, SealedRows, SignedView, UpdateQuery,
 };
 use kupari_types::{AccountId, Cut, Digest, LatestMembership, MemberSet, Membership};
 use tokio::sync::watch;
@@ -35,16 +36,25 @@ pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
 /// How long a request waits for the mirror.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Nearly all nodes have one of the latest few blocks, or none.
+const MAX_ENCODED_UPDATE_COUNT: usize = 8;
+
+/// The block whose view a node has, if it gets only the changes since.
+type ViewBase = Option<BlockId>;
+
 /// The latest durable state, signed and encoded once for all readers.
 pub(crate) struct Publication {
     pub(crate) view: Arc<LedgerView>,
     /// Filled on first use, because it has every light account.
     encoded_view: OnceLock<Bytes>,
+    /// The views in the latest answers to an [`UpdateQuery`], oldest first.
+    encoded_updates: Mutex<VecDeque<(ViewBase, Bytes)>>,
     pub(crate) accounts_json: Bytes,
     pub(crate) deposits: DepositIndex,
     pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
     accepted: Cut,
+    sealed_rows: SealedRows,
     catalog: Arc<Catalog>,
     /// The views from this height on differ only in their stamps.
     unchanged_height: u64,
@@ -73,9 +83,11 @@ impl Publication {
             deposits,
             incoming,
             encoded_view: OnceLock::new(),
+            encoded_updates: Mutex::default(),
             accounts_json: serde_json::to_vec(&AccountList::from_view(membership, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
+            sealed_rows: contract.sealed_rows().clone(),
             catalog: catalog.clone(),
             unchanged_height,
             view: view.into(),
@@ -86,24 +98,42 @@ impl Publication {
         self.encoded_view.get_or_init(|| encode(&self.signed_view).into()).clone()
     }
 
-    /// Answers `query`.
-    pub(crate) fn create_update(&self, shared: &Shared, query: &UpdateQuery) -> UpdateAnswer {
+    /// Encodes a [`SignedView`] once for all nodes. With 20,000 changed accounts it has megabytes.
+    fn encode_update_view(&self, base: ViewBase) -> Bytes {
+        let mut cache = self.encoded_updates.lock().expect("no holder of the cache panics");
+        if let Some((_, bytes)) = cache.iter().find(|(cached_base, _)| *cached_base == base) {
+            return bytes.clone();
+        }
+        let bytes = Bytes::from(encode(&match base {
+            Some(block) => SignedView::create_changed(&self.signed_view, block),
+            None => SignedView::Whole(self.signed_view.clone()),
+        }));
+        if cache.len() == MAX_ENCODED_UPDATE_COUNT {
+            cache.pop_front();
+        }
+        cache.push_back((base, bytes.clone()));
+        bytes
+    }
+
+    /// Returns the encoding of the [`UpdateAnswer`](kupari_types::ledger::UpdateAnswer) to `query`, in two parts.
+    pub(crate) fn encode_update(&self, shared: &Shared, query: &UpdateQuery) -> [Bytes; 2] {
         let is_unchanged = query.has_view
             && query.after.height >= self.unchanged_height
             && self.view.contains_block(query.after);
         let view = match is_unchanged {
-            true => SignedView::create_unchanged(&self.signed_view),
-            false if query.has_view && self.view.light.count() > 0 => {
-                SignedView::create_changed(&self.signed_view, query.after)
-            }
-            false => SignedView::Whole(self.signed_view.clone()),
+            true => encode(&SignedView::create_unchanged(&self.signed_view)).into(),
+            false => self.encode_update_view(
+                (query.has_view && self.view.light.count() > 0).then_some(query.after),
+            ),
         };
+        let mut sealed_rows = Vec::new();
         let heads = query.head_indexes.as_ref().map(|head_indexes| {
             let block = self.view.get_block_id();
             let heads = AcceptedHeads::select(block, &self.accepted, head_indexes);
+            sealed_rows = self.sealed_rows.select(&heads.entries);
             LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
         });
-        UpdateAnswer { view, heads }
+        [view, encode(&(heads, sealed_rows)).into()]
     }
 }
 

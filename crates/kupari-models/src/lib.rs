@@ -10,4 +10,5 @@ mod pairs;
 mod safety;
 mod search;
 mod uploads;
+mod votes;
 mod witnesses;

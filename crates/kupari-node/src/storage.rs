@@ -2,7 +2,7 @@
 //!
 //! [`Storage::open`] always yields a log and a history that belong together, and repairs a damaged
 //! directory by falling back to an older state. After any error from the log or the history, drop
-//! both and open the directory again. `docs/storage.md` describes the files.
+//! both and open the directory again. `internals/storage.md` describes the files.
 
 mod abandoned_backup;
 mod backup;

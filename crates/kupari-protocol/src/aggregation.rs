@@ -1,6 +1,7 @@
 //! Turns submitted batches into certified bundles.
 
 pub(crate) mod aggregator;
+mod busy;
 pub(crate) mod collector;
 mod congestion;
 pub(crate) mod endorser;
@@ -17,8 +18,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, Digest, Epoch};
+use kupari_types::{AccountId, Digest, Epoch, Membership};
 
+use self::busy::BusyReporter;
 use self::congestion::Congestion;
 use self::message::AggregationMessage;
 use crate::aggregation::aggregator::Aggregator;
@@ -51,6 +53,7 @@ pub(crate) struct Aggregation {
     pub aggregator: Aggregator,
     pub relay: Relay,
     congestion: Congestion,
+    busy_reporter: BusyReporter,
     pub endorser: Endorser,
     collector: Collector,
     delegated_shares: Vec<DelegatedShares>,
@@ -71,6 +74,7 @@ impl Aggregation {
             aggregator: Aggregator::new(step),
             relay: Relay::default(),
             congestion: Congestion::new(step),
+            busy_reporter: BusyReporter::default(),
             endorser: Endorser::new(member_count),
             collector: Collector::default(),
             delegated_shares: Vec::new(),
@@ -78,6 +82,45 @@ impl Aggregation {
             certified_roots: VecDeque::new(),
             lock_completer: LockCompleter::new(member_count),
         }
+    }
+
+    /// Keeps the submissions, bundles and shares in flight. A share counts in the committees of its own epoch.
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let account_count = membership.registry.account_count();
+        self.ranking.set_membership(membership);
+        self.aggregator.add_accounts(account_count);
+        self.endorser.add_accounts(account_count);
+        self.lock_completer.add_accounts(account_count);
+    }
+
+    /// Takes the percentage of the machine's recent CPU time that was idle.
+    pub fn handle_idle_cpu(&mut self, step: &mut Step, idle_percent: u8) {
+        // Members that share cores are all equally busy.
+        if self.pacemaker.is_pipelining_over_distance(step.now_ms()) {
+            self.busy_reporter.handle_idle_cpu(step, &self.ranking, idle_percent);
+        }
+    }
+
+    /// Asks to be spared the roles that cost CPU time, before a measurement could show that there is none to spare.
+    pub fn report_busy(&mut self, step: &mut Step) {
+        self.busy_reporter.handle_idle_cpu(step, &self.ranking, 0);
+    }
+
+    /// Returns whether neither round trips, nor probes, nor shards show queueing delay on this member's link.
+    pub fn is_link_clear(&self, step: &Step) -> bool {
+        self.pacemaker.is_link_clear()
+            && !self.ranking.topology.congested().contains(step.member)
+            && !self.relay.has_overtaken_bundles()
+    }
+
+    /// Returns whether the bundle with `root` has been sent to this member, and awaits its certificate.
+    pub fn has_seen_bundle(&self, step: &Step, root: &Digest) -> bool {
+        self.relay.awaits_bundle(root) || self.endorser.awaits_certificate(step, root)
+    }
+
+    /// Returns whether `root` is that of one of the latest applied bundles, and `aggregator` sent it.
+    pub fn has_certified(&self, aggregator: AccountId, root: &Digest) -> bool {
+        self.certified_roots.iter().any(|it| (it.0, &it.1) == (aggregator, root))
     }
 
     /// Sends the shares that the gate has released.
@@ -145,15 +188,26 @@ impl Aggregation {
 
     /// Starts and sends the member's own bundles, and examines one of another aggregator.
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
-        let are_shards_late = self.relay.are_shards_late(step.now_ms());
-        let congested = self.congestion.advance(step, are_shards_late);
-        self.pacemaker.set_congested(!congested.is_empty());
-        self.ranking.topology.congested = congested;
+        let is_suspected = self.relay.is_delay_suspected(step.now_ms());
+        self.congestion.advance(
+            step,
+            &mut self.ranking.topology,
+            &mut self.pacemaker,
+            is_suspected,
+        );
+        self.pacemaker.expire_round(step.now_ms());
+        self.ranking.topology.sharing_delay_ms = self.pacemaker.get_overlap_delay_ms() / 5;
         self.resend_shares(step);
         let Self { pacemaker, ranking, aggregator, relay, endorser, collector, .. } = self;
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);
         self.own_certificates.extend(collector.advance(step, ranking, relay));
+        aggregator.solo_rounds.has_backlog = endorser.has_unexpected_backlog();
         let bundles = aggregator.advance(step, chain, pacemaker, ranking);
+        if let Some(largest) = bundles.iter().max_by_key(|bundle| bundle.batches.len())
+            && ranking.select_aggregator(step) == step.member
+        {
+            pacemaker.handle_bundle(largest);
+        }
         relay.advance(step, &mut chain.fetch_queue, pacemaker, ranking, bundles);
         endorser.advance(step, chain, pacemaker, ranking);
     }

@@ -101,6 +101,7 @@ pub enum Response {
     Token(Box<Token>),
     Tokens(Option<TokenList>),
     LimitErrors(Vec<Option<PaymentError>>),
+    AncestorProof(Option<Box<kupari_types::AncestorProof>>),
 }
 
 /// Why a [`Request`] failed as a whole.

@@ -23,8 +23,9 @@ pub(crate) mod verified;
 pub(crate) mod view_age;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, CertificateVerifier};
+use kupari_types::{AccountId, Batch, CertificateVerifier, Membership};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
@@ -81,6 +82,13 @@ impl Chain {
             refused_indexes: BTreeMap::new(),
             unfunded_indexes: BTreeMap::new(),
         }
+    }
+
+    pub fn set_membership(&mut self, membership: &Arc<Membership>) {
+        self.recent.add_accounts(membership.registry.account_count());
+        self.conflicts.add_accounts(membership.registry.account_count());
+        self.verifier.update_membership(membership);
+        self.view_age.cancel_round();
     }
 
     /// Returns an instance whose view does not age.

@@ -1,6 +1,7 @@
 //! Explains every change of the member's balance by an entry in its history.
 
 pub(crate) mod account_changes;
+pub(crate) mod ancestor_paths;
 pub(crate) mod backfill;
 pub(crate) mod checkpoints;
 pub(crate) mod handler;
@@ -12,16 +13,19 @@ pub(crate) mod page_check;
 pub(crate) mod receipt_backup;
 pub(crate) mod record;
 pub(crate) mod request;
+pub(crate) mod row_fetcher;
 pub(crate) mod stalls;
 pub(crate) mod state;
 pub(crate) mod statements;
 
+use crate::feed::ancestor_paths::PathFetcher;
 use crate::feed::backfill::Backfill;
 use crate::feed::checkpoints::FeedCheckpointer;
 use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
 use crate::feed::receipt_backup::{BackupReplica, ReceiptBackup};
+use crate::feed::row_fetcher::RowFetcher;
 use crate::feed::statements::StatementKeeper;
 use crate::step::Step;
 
@@ -31,10 +35,12 @@ pub(crate) struct Feed {
     pub checkpointer: FeedCheckpointer,
     pub backfill: Backfill,
     pub importer: Importer,
+    pub row_fetcher: RowFetcher,
     pub statements: StatementKeeper,
     pub page_checker: PageChecker,
     pub receipt_backup: ReceiptBackup,
     pub backup_replica: BackupReplica,
+    pub path_fetcher: PathFetcher,
 }
 
 impl Feed {
@@ -44,10 +50,12 @@ impl Feed {
             checkpointer: FeedCheckpointer::default(),
             backfill: Backfill::default(),
             importer: Importer::default(),
+            row_fetcher: RowFetcher::default(),
             statements: StatementKeeper::new(step),
             page_checker: PageChecker::new(step),
             receipt_backup: ReceiptBackup::default(),
             backup_replica: BackupReplica::default(),
+            path_fetcher: PathFetcher::default(),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Entries follow deterministically from committed records. The event feed is a view of the
 //! sequence, so a cursor is valid on every node, and idempotency is a lookup in its index.
 
+pub(crate) mod ancestors;
 mod entry;
 pub(crate) mod events;
 pub(crate) mod evicted;

@@ -29,9 +29,10 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::credit::{GRANT_BYTES, GRANT_LIMIT, RepairCredit};
+use self::frame::TOKEN_MASK;
 pub use self::frame::{CHUNK_BYTES, Class, FRAME_HEADER_BYTES, Frame, FrameHeader, Traffic};
 use self::ping::PingTracker;
-pub use self::ping::{PingTiming, RoundTrip};
+pub use self::ping::{HostDelay, PingTiming, RoundTrip};
 use self::queue::MessageQueue;
 pub use self::queue::{SendCounters, SendCountersByType};
 use self::survey::Survey;
@@ -172,7 +173,9 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         if let Some(token) = state.pings.take_due_ack() {
             return Some(Frame::Ack(token));
         }
-        if let Some(token) = state.pings.take_due_ping(now_ms, || self.rng.random()) {
+        if let Some(token) =
+            state.pings.take_due_ping(now_ms, || self.rng.random::<u32>() & TOKEN_MASK)
+        {
             return Some(Frame::Ping(token));
         }
         state.queues.iter_mut().for_each(|queue| queue.drop_expired(now_ms, &mut self.counters));
@@ -204,10 +207,10 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     }
 
     /// Takes an acknowledgement that arrived on `link`. One with an unknown token is ignored.
-    pub fn handle_ack(&mut self, now_ms: u64, link: Link, token: u32) {
+    pub fn handle_ack(&mut self, now_ms: u64, link: Link, token: u32, host_delay: HostDelay) {
         let Some(state) = self.links.get_mut(&link) else { return };
         let earlier = state.pings.get_round_trip();
-        if let Some((byte_count, round_trip)) = state.pings.handle_ack(now_ms, token) {
+        if let Some((byte_count, round_trip)) = state.pings.handle_ack(now_ms, token, host_delay) {
             // Repair lengthens its own round trips.
             if byte_count == 0
                 && !state.pings.is_passive()

@@ -14,8 +14,8 @@ mod spoiler;
 use kupari_types::AccountId;
 
 pub(crate) use self::attacks::Adversary;
-pub use self::corrupter::{Corrupter, Observations, is_censored};
-pub use self::scenario::Scenario;
+pub use self::corrupter::{Corrupter, Observations, RelayBypass, is_censored};
+pub use self::scenario::{Scenario, iter_turns};
 pub use self::spoiler::Spoiler;
 use crate::simulation::Simulation;
 

@@ -83,6 +83,9 @@ enum CallKind {
         sequence: u64,
         amount: u64,
     },
+    /// Expects the path from the header with this digest to the later header.
+    #[cfg(test)]
+    AncestorPath(kupari_types::Digest, Box<kupari_types::Header>),
     Other,
 }
 
@@ -344,6 +347,21 @@ impl Simulation {
     }
 
     /// Sends `request` to `node_count` random nodes of `group`. Those that are down miss it.
+    /// Has the client of `member` ask for the path from `header` to `head`, which must be given.
+    #[cfg(test)]
+    pub fn request_ancestor_path(
+        &mut self,
+        member: AccountId,
+        [header, head]: [&kupari_types::Header; 2],
+    ) {
+        let [leaf_index, leaf_count] =
+            [header, head].map(|it| it.commitments.expect("has format 3").ancestor_count);
+        let query = kupari_protocol::message::AncestorQuery { leaf_index, leaf_count };
+        let request = FeedRequest::GetAncestorProof { payer: header.payer, query };
+        let kind = CallKind::AncestorPath(header.compute_digest(), head.clone().into());
+        self.send_request(member.index(), 1, request.into(), kind);
+    }
+
     fn send_request(
         &mut self,
         group: GroupId,
@@ -438,6 +456,13 @@ impl Simulation {
                         CallKind::Other,
                     );
                 }
+                Ok(())
+            }
+            #[cfg(test)]
+            (CallKind::AncestorPath(ancestor, head), Ok(Response::AncestorProof(Some(path))))
+                if path.verify(ancestor, &head) =>
+            {
+                self.report.increment("ancestor path verified");
                 Ok(())
             }
             (CallKind::ConflictingSubmit, Ok(Response::Submitted(results)))

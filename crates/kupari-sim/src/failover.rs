@@ -105,11 +105,16 @@ impl Simulation {
             tracing::info!(?record, "proposed");
             self.report.increment(if record.is_shared { "pair joined" } else { "pair claimed" });
             self.hosts[owner].proposed_record = record;
+            self.hosts[owner]
+                .proposal_epochs
+                .entry(record.ballot)
+                .or_insert(self.membership.epoch());
         }
     }
 
-    /// Returns whether the rest of a quorum of some committee may have stored a record of the ballot in which `host`
-    /// writes, or a later one. Only intact members can show that they have not.
+    /// Returns whether the rest of a quorum may have stored a record of the ballot in which `host` writes, or a
+    /// later one. Only intact members can show that they have not. A committee that was replaced before
+    /// the claim does not count.
     pub fn has_witnessed_claim(&self, host: HostId) -> bool {
         let (member, log) = (self.hosts[host].member, &self.hosts[host].disk.durable.log);
         let snapshot_term = log.snapshot.as_ref().map(|snapshot| snapshot.position.term);
@@ -126,7 +131,9 @@ impl Simulation {
                 || self.groups[witness.index()].hosts.iter().any(has_record)
         });
         // The reports of a handover carry the claims that an earlier committee has witnessed.
-        let (witnesses, epochs) = (witnesses.collect(), 0..=self.membership.epoch());
+        let proposal = self.hosts[host].proposal_epochs.range(ballot..).next();
+        let first_epoch = proposal.map_or(self.membership.epoch(), |(_, &epoch)| epoch);
+        let (witnesses, epochs) = (witnesses.collect(), first_epoch..=self.membership.epoch());
         let mut committees = epochs.filter_map(|epoch| self.membership.find_committees(epoch));
         self.hosts[host].proposed_record.ballot >= ballot
             && committees.any(|[committee, _]| committee.has_quorum(&witnesses))

@@ -84,6 +84,16 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
         Self { shape, segment_count: 0, hosts, bottlenecks, events, connection_count: 0, rng }
     }
 
+    /// Adds an unconnected host for the member with its index, on a network of `member_count` members.
+    pub fn add_host(&mut self, member_count: usize) {
+        self.events.schedule(self.rng.random_range(0..TICK_MS), LinkEvent::Tick(self.hosts.len()));
+        self.hosts.push(HostLinks {
+            machine: self.shape.get_machine_index(self.hosts.len()),
+            scheduler: SendScheduler::new(PingTiming::for_peers(member_count), self.rng.random()),
+            connections: BTreeMap::new(),
+        });
+    }
+
     pub fn now_ms(&self) -> u64 {
         self.events.now_ms()
     }
@@ -210,7 +220,9 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
                 });
             }
             Frame::Ping(token) => scheduler.handle_ping(from, token),
-            Frame::Ack(token) => scheduler.handle_ack(self.events.now_ms(), from, token),
+            Frame::Ack(token) => {
+                scheduler.handle_ack(self.events.now_ms(), from, token, Default::default())
+            }
         }
         self.flush_host(to);
         None

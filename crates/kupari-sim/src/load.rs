@@ -1,17 +1,20 @@
 //! Measures finality under a steady load, on [`Links`] with distance, bandwidth and loss.
 //!
-//! Each member is one real [`Node`] with a client. Nodes do not fail and no promise is checked,
+//! Each member is one real [`Node`] with a client. Only selected members have followers, and no promise is checked,
 //! which lets 300 members run at thousands of payments per second. Computation takes the time
 //! that `cpu` models.
 
 mod attacks;
 mod cpu;
+mod followers;
+mod membership;
 mod runs;
 #[cfg(test)]
 mod tests;
 mod traffic;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_contract::MemoryLedger;
@@ -19,25 +22,27 @@ use kupari_protocol::api::{
     Cursor, EventBody, EventStart, FeedRequest, QueueRequest, Request, Response,
 };
 use kupari_protocol::history::MemoryHistory;
-use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
+use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
+use kupari_types::ledger::HeightAnswer;
 use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
 use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
 use self::cpu::{Cores, SYNC_US, compute_step_us};
+use self::followers::Siblings;
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::traffic::TrafficSample;
 use self::workload::{Finality, Payment, Workload};
 use crate::crypto::{RecordingSigner, get_ledger_keys, take_operation_counts};
-use crate::ledger::sign_view;
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
 use crate::simulation::{START_UNIX_MS, create_membership};
 use crate::{Config, SimulationRng};
 
 const CLIENT_INTERVAL_MS: u64 = 5;
+/// The time after which a client repeats a submission that failed.
+const RETRY_DELAY_MS: u64 = 50;
 /// A sync with a sibling, on the machines of `journal/measurements/many-machines-figures.md`.
 const SYNC_MS: std::ops::RangeInclusive<u64> = 8..=18;
 /// The headers of a message to a follower.
@@ -51,6 +56,7 @@ type MessageRewriter = Box<dyn FnMut(usize, usize, PeerMessage) -> Option<PeerMe
 
 struct Member {
     node: Node<MemoryHistory>,
+    siblings: Siblings,
     inbox: Vec<Input>,
     deadline_ms: u64,
     write_count: u64,
@@ -66,6 +72,42 @@ struct Member {
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
+}
+
+impl Member {
+    fn new(
+        membership: &Arc<Membership>,
+        member: AccountId,
+        seed: [u8; 32],
+        tuning: &Tuning,
+        now_ms: u64,
+    ) -> Self {
+        let tuning = tuning.clone();
+        let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
+        let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
+        let node =
+            Node::new(options, membership.clone(), signer, log, history, create_time(now_ms));
+        Self {
+            node: node.expect("an empty disk is valid"),
+            siblings: Siblings::default(),
+            inbox: Vec::new(),
+            deadline_ms: 0,
+            write_count: 0,
+            syncing_count: 0,
+            replicated_ms: 0,
+            sync_end_ms: 0,
+            is_scheduled: false,
+            clock_error_ms: 0,
+            slowdown_factor: 1,
+            cursor: Cursor::default(),
+            feed_request_id: None,
+        }
+    }
+
+    fn push_to_all_nodes(&mut self, input: Input) {
+        self.siblings.copy_input(&input);
+        self.inbox.push(input);
+    }
 }
 
 /// Work of the member with this index.
@@ -85,6 +127,12 @@ struct LoadSimulation {
     membership: Arc<Membership>,
     ledger: MemoryLedger,
     block_interval_ms: u64,
+    /// A block reaches each member after a random time of up to this.
+    max_block_delay_ms: u64,
+    tuning: Tuning,
+    /// The open calls that submit payments, by id.
+    submissions: BTreeMap<u64, Request>,
+    failed_submission_count: u64,
     workload: Workload,
     traffic: TrafficSample,
     delayed_inputs: EventQueue<(usize, Input)>,
@@ -99,7 +147,22 @@ struct LoadSimulation {
 impl LoadSimulation {
     /// Starts the members, and runs without load until they have opened their chains and measured
     /// their links.
-    fn start(mut config: Config, shape: NetworkShape) -> Self {
+    fn start(config: Config, shape: NetworkShape) -> Self {
+        Self::start_with_trios(config, shape, &[])
+    }
+
+    /// Like [`Self::start`], and the members at `trio_indexes` have two followers each.
+    fn start_with_trios(config: Config, shape: NetworkShape, trio_indexes: &[usize]) -> Self {
+        let mut simulation = Self::new(config, shape);
+        trio_indexes.iter().for_each(|&index| simulation.create_trio(index));
+        simulation.run_for(2_000);
+        simulation.set_connectivity(|_, _| true);
+        simulation.run_for(12_000);
+        simulation
+    }
+
+    /// Creates members that have no connections.
+    fn new(mut config: Config, shape: NetworkShape) -> Self {
         let (seed, member_count) = (config.seed, config.members.len());
         config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
         config.parameters.block_interval_ms = 5_000;
@@ -108,27 +171,9 @@ impl LoadSimulation {
         config.tuning.max_direct_bytes = config.tuning.max_direct_bytes * member_count / 300;
         let (membership, mut rng) =
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
-        let create_member = |member: AccountId| {
-            let (seed, tuning) = (rng.random(), config.tuning.clone());
-            let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
-            let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
-            let node = Node::new(options, membership.clone(), signer, log, history, create_time(0));
-            Member {
-                node: node.expect("an empty disk is valid"),
-                inbox: Vec::new(),
-                deadline_ms: 0,
-                write_count: 0,
-                syncing_count: 0,
-                replicated_ms: 0,
-                sync_end_ms: 0,
-                is_scheduled: false,
-                clock_error_ms: 0,
-                slowdown_factor: 1,
-                cursor: Cursor::default(),
-                feed_request_id: None,
-            }
-        };
-        let mut simulation = Self {
+        let create_member =
+            |member| Member::new(&membership, member, rng.random(), &config.tuning, 0);
+        Self {
             rate: 0,
             rewriter: None,
             adversary: None,
@@ -137,6 +182,10 @@ impl LoadSimulation {
             ledger: MemoryLedger::new(membership.clone(), get_ledger_keys()),
             membership,
             block_interval_ms: config.parameters.block_interval_ms,
+            max_block_delay_ms: 0,
+            tuning: config.tuning.clone(),
+            submissions: BTreeMap::new(),
+            failed_submission_count: 0,
             workload: Workload::new(member_count, rng.random()),
             traffic: TrafficSample::default(),
             delayed_inputs: EventQueue::new(),
@@ -145,11 +194,7 @@ impl LoadSimulation {
             request_count: 0,
             now_ms: 0,
             rng,
-        };
-        simulation.run_for(2_000);
-        simulation.set_connectivity(|_, _| true);
-        simulation.run_for(12_000);
-        simulation
+        }
     }
 
     fn set_core_count(&mut self, core_count: usize) {
@@ -176,7 +221,7 @@ impl LoadSimulation {
         let is_connected = self.links.is_connected(first, second);
         for (local, remote) in [(first, second), (second, first)] {
             let member = AccountId(remote as u32);
-            self.members[local].inbox.push(Input::PeerLink { member, is_connected });
+            self.members[local].push_to_all_nodes(Input::PeerLink { member, is_connected });
         }
     }
 
@@ -184,12 +229,7 @@ impl LoadSimulation {
         for now_ms in self.now_ms..self.now_ms + duration_ms {
             self.deliver_inputs();
             if now_ms.is_multiple_of(self.block_interval_ms) {
-                self.ledger.produce_block(START_UNIX_MS + now_ms);
-                let view = self.ledger.view().clone();
-                let signature = sign_view(&self.membership, &view);
-                let input =
-                    Input::LedgerUpdate(LedgerUpdate { view, signature, entries: Vec::new() });
-                self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
+                self.publish_block();
             }
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
@@ -202,10 +242,15 @@ impl LoadSimulation {
 
     fn deliver_inputs(&mut self) {
         while let Some((index, input)) = self.delayed_inputs.pop_until(self.now_ms) {
-            self.members[index].inbox.push(input);
+            match input {
+                Input::LedgerUpdate(_) => self.members[index].push_to_all_nodes(input),
+                _ => self.members[index].inbox.push(input),
+            }
         }
         while let Some(output) = self.links.poll_output(self.now_ms) {
             match output {
+                LinkOutput::Message { from, to, .. } if self.is_sent_to_failed_leader(from, to) => {
+                }
                 LinkOutput::Message { from, to, payload: message } => {
                     let from = AccountId(from as u32);
                     self.members[to].inbox.push(Input::PeerMessage { from, message });
@@ -213,7 +258,7 @@ impl LoadSimulation {
                 LinkOutput::RoundTrips { host, round_trips_ms } => {
                     let by_peer =
                         round_trips_ms.into_iter().map(|(peer, ms)| (AccountId(peer as u32), ms));
-                    self.members[host].inbox.push(Input::RoundTrips(by_peer.collect()));
+                    self.members[host].push_to_all_nodes(Input::RoundTrips(by_peer.collect()));
                 }
                 LinkOutput::Reconnected(hosts) => self.report_link(hosts),
             }
@@ -224,8 +269,11 @@ impl LoadSimulation {
         for (payer, payments) in
             self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
         {
+            self.members[payer].siblings.note_call(self.now_ms, &payments);
             self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
-            self.send_request(payer, Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 }));
+            let request = Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 });
+            let id = self.send_request(payer, request.clone());
+            self.submissions.insert(id, request);
         }
         for index in 0..self.members.len() {
             if self.members[index].feed_request_id.is_none() {
@@ -246,7 +294,10 @@ impl LoadSimulation {
     /// Runs the jobs that start within this millisecond.
     fn run_members(&mut self) {
         self.finish_steps();
-        (0..self.members.len()).for_each(|index| self.schedule_jobs(index));
+        for index in 0..self.members.len() {
+            self.run_followers(index);
+            self.schedule_jobs(index);
+        }
         while let Some(job) = self.cores.pop_job(self.now_ms) {
             match job {
                 Job::Step(index) => self.start_step(index),
@@ -258,6 +309,9 @@ impl LoadSimulation {
 
     fn schedule_jobs(&mut self, index: usize) {
         let member = &mut self.members[index];
+        if member.siblings.has_leader_failed {
+            return member.inbox.clear();
+        }
         if !member.is_scheduled && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms) {
             member.is_scheduled = true;
             self.cores.run_queue.push_back(Job::Step(index));
@@ -327,6 +381,7 @@ impl LoadSimulation {
                         self.now_ms + self.links.replicate_bytes(index, byte_count);
                 }
             }
+            Effect::SendSibling { to, message } => member.siblings.send_message(to, message),
             Effect::RunTask(task) => {
                 let input = Input::TaskCompleted(task.run());
                 let cost_us = compute_step_us(take_operation_counts(), 1) * member.slowdown_factor;
@@ -335,6 +390,12 @@ impl LoadSimulation {
             }
             Effect::Respond { id, result } => {
                 member.feed_request_id.take_if(|feed_id| *feed_id == id);
+                if let Some(request) = self.submissions.remove(&id).filter(|_| result.is_err()) {
+                    self.failed_submission_count += 1;
+                    self.submissions.insert(id, request.clone());
+                    return (self.delayed_inputs)
+                        .schedule(RETRY_DELAY_MS, (index, Input::Request { id, request }));
+                }
                 let Ok(Response::Events { events, .. }) = result else { return };
                 for event in events {
                     member.cursor = event.cursor;
@@ -346,7 +407,9 @@ impl LoadSimulation {
                     }
                 }
             }
-            // A member has no sibling, and a run ends before its first settlement.
+            Effect::SubmitTransaction(transaction) => self.submit_transaction(index, transaction),
+            Effect::FetchLedgerHeads(head_indexes) => self.send_heads(index, &head_indexes),
+            Effect::StoreWitnessTable(_) => member.inbox.push(Input::WitnessTableStored),
             _ => {}
         }
     }

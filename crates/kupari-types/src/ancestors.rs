@@ -33,6 +33,15 @@ pub struct AncestorProof {
     pub peaks: AncestorPeaks,
 }
 
+/// Consecutive leaves of a mountain range, with the peaks before the first. A proof needs one run per level at most.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AncestorRun {
+    /// The peaks over all earlier leaves.
+    pub start: AncestorPeaks,
+    /// The digests of the headers.
+    pub leaves: Vec<Digest>,
+}
+
 fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Digest::compute(Domain::AncestorNode, &(left, right))
 }
@@ -100,7 +109,44 @@ impl AncestorTree {
     }
 }
 
+impl AncestorRun {
+    /// Returns the peaks before the leaf at `leaf_index`, and that leaf, if the run has it.
+    pub fn find_leaf(&self, leaf_index: u64) -> Option<(AncestorPeaks, Digest)> {
+        let offset = usize::try_from(leaf_index.checked_sub(self.start.leaf_count)?).ok()?;
+        let (leaf, mut peaks) = (*self.leaves.get(offset)?, self.start.clone());
+        self.leaves[..offset].iter().for_each(|&earlier| peaks.append_leaf(earlier));
+        Some((peaks, leaf))
+    }
+}
+
 impl AncestorProof {
+    /// Returns the proof of `leaf_index` for the header whose `ancestor_count` is `leaf_count`. `find_leaf` is
+    /// [`AncestorRun::find_leaf`] of the whole chain. Returns `None` if it lacks a leaf that the proof needs.
+    pub fn from_leaves(
+        leaf_index: u64,
+        leaf_count: u64,
+        mut find_leaf: impl FnMut(u64) -> Option<(AncestorPeaks, Digest)>,
+    ) -> Option<Self> {
+        let height = get_peak_height(leaf_index, leaf_count)?;
+        let (mut peaks, last_leaf) = find_leaf(leaf_count - 1)?;
+        peaks.append_leaf(last_leaf);
+        let mut left_siblings = find_leaf(leaf_index)?.0.digests;
+        let find_sibling = |level: usize| match (leaf_index >> level) & 1 {
+            1 => left_siblings.pop(),
+            // The last leaf of a subtree merges with the `level` lowest peaks before it.
+            _ => {
+                let (earlier, leaf) = find_leaf(leaf_index | ((2 << level) - 1))?;
+                let merged = earlier.digests.iter().rev().take(level);
+                Some(merged.fold(leaf, |node, left| hash_children(left, &node)))
+            }
+        };
+        Some(Self {
+            leaf_index,
+            siblings: (0..height).map(find_sibling).collect::<Option<_>>()?,
+            peaks,
+        })
+    }
+
     /// Returns whether the header with the digest `ancestor` is at `leaf_index` under `head`.
     pub fn verify(&self, ancestor: Digest, head: &Header) -> bool {
         let height = self.siblings.len();
@@ -118,5 +164,30 @@ impl AncestorProof {
         }
         let peak_index = (self.peaks.leaf_count >> height >> 1).count_ones();
         self.peaks.digests.get(peak_index as usize) == Some(&node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_give_the_proofs_of_the_whole_tree() {
+        let (mut tree, mut peaks) = (AncestorTree::default(), AncestorPeaks::default());
+        let mut runs = Vec::new();
+        for digests in Vec::from_iter((0..70).map(|byte| Digest([byte; 32]))).chunks(11) {
+            runs.push(AncestorRun { start: peaks.clone(), leaves: digests.to_vec() });
+            for &leaf in digests {
+                tree.append_leaf(leaf);
+                peaks.append_leaf(leaf);
+            }
+        }
+        let find_leaf = |index| runs.iter().find_map(|run| run.find_leaf(index));
+        for leaf_count in (0..72).chain([u64::MAX]) {
+            for leaf_index in (0..72).chain([u64::MAX - 1, u64::MAX]) {
+                let proof = AncestorProof::from_leaves(leaf_index, leaf_count, find_leaf);
+                assert_eq!(proof, tree.create_proof(leaf_index, leaf_count));
+            }
+        }
     }
 }

@@ -84,6 +84,12 @@ impl Batch {
         Some(&self.summary.get()?.totals)
     }
 
+    /// Returns a copy that does not keep [its totals](Batch::get_totals) in memory.
+    pub fn clone_without_totals(&self) -> Self {
+        let (signed, payments) = (self.signed.clone(), self.payments.clone());
+        Self { signed, payments, digest: self.digest, summary: OnceLock::new() }
+    }
+
     /// Returns the approximate encoded size, for size limits.
     pub fn estimate_size(&self) -> usize {
         size_of::<Header>() + size_of::<Signature>() + self.payments.byte_count()

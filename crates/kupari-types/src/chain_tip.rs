@@ -12,7 +12,7 @@ use crate::header::get_first_index;
 use crate::legacy::{self, RemittanceLayout};
 use crate::{
     AccountId, AncestorPeaks, Batch, BatchError, Commitments, CutEntry, Digest, Generation, Head,
-    Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, MerkleTree, PaymentList, Row, Totals,
+    Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Row, Totals,
     get_generation,
 };
 
@@ -171,10 +171,8 @@ impl<'a> ChainTip<'a> {
         let new_totals = || changes.iter().map(|&(_, total)| total);
         match &mut body {
             HeaderBody::Rows { row_count, rows_root, .. } => {
-                let leaves = payments.iter_leaves(new_totals());
-                let digests = leaves.map(|leaf| leaf.compute_digest());
                 *rows_root = trusted_roots
-                    .map_or_else(|| MerkleTree::compute_root(digests), |roots| roots.rows);
+                    .map_or_else(|| payments.compute_root(new_totals()), |roots| roots.rows);
                 (*row_count, sequence_count) =
                     (payments.iter().len() as u32, payments.count_payments());
             }

@@ -52,6 +52,12 @@ pub fn write_varint(output: &mut Vec<u8>, value: u64) {
     encode_varint(&value, output).expect("writing to a Vec cannot fail");
 }
 
+/// Returns whether an integer whose last `byte` is at `index` is neither overlong nor above `u64::MAX`.
+#[inline]
+fn is_canonical_end(index: usize, byte: u8) -> bool {
+    (byte != 0 || index == 0) && (index < 9 || byte == 1)
+}
+
 /// Consumes one LEB128 integer. Returns `None` if it is truncated, overlong or above `u64::MAX`.
 #[inline]
 pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
@@ -60,8 +66,7 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
         value |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
             *input = &input[index + 1..];
-            let is_canonical = (byte != 0 || index == 0) && (index < 9 || byte == 1);
-            return is_canonical.then_some(value);
+            return is_canonical_end(index, byte).then_some(value);
         }
     }
     None
@@ -70,15 +75,18 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
 /// Reads one LEB128 integer that fits in `T`.
 #[inline]
 pub fn decode_varint<T: TryFrom<u64>>(reader: &mut impl io::Read) -> io::Result<T> {
-    let mut bytes = [0; 10];
-    for byte in &mut bytes {
-        *byte = u8::deserialize_reader(reader)?;
-        if *byte < 0x80 {
-            break;
+    let mut value = 0;
+    for index in 0..10 {
+        let byte = u8::deserialize_reader(reader)?;
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            match value.try_into() {
+                Ok(value) if is_canonical_end(index, byte) => return Ok(value),
+                _ => break,
+            }
         }
     }
-    let value = read_varint(&mut &bytes[..]).and_then(|value| value.try_into().ok());
-    value.ok_or_else(|| create_decode_error("a varint is overlong or out of range"))
+    Err(create_decode_error("a varint is overlong or out of range"))
 }
 
 /// Writes `value` in LEB128.
@@ -105,6 +113,7 @@ mod tests {
             let mut bytes = Vec::new();
             write_varint(&mut bytes, value);
             let mut input = bytes.as_slice();
+            assert_eq!(decode_varint::<u64>(&mut { input }).unwrap(), value);
             assert_eq!(read_varint(&mut input), Some(value));
             assert!(input.is_empty());
         }
@@ -114,6 +123,7 @@ mod tests {
     fn varint_rejects_truncated_overlong_and_overflowing_input() {
         let overflow = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x02];
         for mut input in [&[][..], &[0x80], &[0x81, 0x00], &overflow, &[0x80; 11]] {
+            assert!(decode_varint::<u64>(&mut { input }).is_err());
             assert_eq!(read_varint(&mut input), None);
         }
     }

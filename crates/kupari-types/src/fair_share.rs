@@ -110,6 +110,11 @@ impl Usage {
         Self { accounts: vec![(0, 0); member_count] }
     }
 
+    /// Adds empty accounts up to `account_count`.
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.accounts.resize(account_count.max(self.accounts.len()), (0, 0));
+    }
+
     /// Returns the units of `member`.
     pub fn get_units(&self, now_ms: u64, member: AccountId) -> u64 {
         let (units, period) = self.accounts[member.index()];

@@ -51,8 +51,8 @@ pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer, TimeAnswer,
 };
 pub use self::update::{
-    AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer,
-    UpdateQuery,
+    AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SealedRows, SignedCut, SignedView,
+    UpdateAnswer, UpdateQuery,
 };
 pub use self::upgrade::{
     ACTIVATION_BLOCK_COUNT, Activation, FORMAT_VERSION_HEADER, FORMAT_VERSIONS, FormatVersion,
@@ -371,6 +371,8 @@ pub enum Transaction {
     SubmitLightLocks(Vec<LightLocks>),
     /// A part of a checkpoint that exceeds one transaction.
     UploadCheckpoint(CheckpointPart),
+    /// Asks for a handover that keeps the committee, and so ends the sender's abstention on absent payers.
+    RequestHandover,
 }
 
 impl Transaction {

@@ -73,20 +73,31 @@ impl MerkleTree {
     pub fn compute_root(mut leaves: impl Iterator<Item = Digest>) -> Digest {
         match (leaves.next(), leaves.next()) {
             (Some(only), None) => hash_root(1, &only),
-            (first, second) => {
-                let mut level = Vec::from_iter(first.into_iter().chain(second).chain(leaves));
-                let leaf_count = u16::try_from(level.len()).expect("callers bound the leaf count");
-                while level.len() > 1 {
-                    let parent_count = level.len().div_ceil(2);
-                    for index in 0..parent_count {
-                        level[index] =
-                            hash_nodes(&level[2 * index..level.len().min(2 * index + 2)]);
-                    }
-                    level.truncate(parent_count);
-                }
-                hash_root(leaf_count, &level.first().copied().unwrap_or_default())
-            }
+            (first, second) => Self::compute_root_with(
+                first.into_iter().chain(second).chain(leaves).collect(),
+                |_, _| {},
+            ),
         }
+    }
+
+    /// Returns the root over the leaves in `level`. Calls `visit_level` with each level above them, after the
+    /// number of leaves under a full node of it.
+    pub(crate) fn compute_root_with(
+        mut level: Vec<Digest>,
+        mut visit_level: impl FnMut(usize, &[Digest]),
+    ) -> Digest {
+        let leaf_count = u16::try_from(level.len()).expect("callers bound the leaf count");
+        let mut subtree_leaf_count = 1;
+        while level.len() > 1 {
+            let parent_count = level.len().div_ceil(2);
+            for index in 0..parent_count {
+                level[index] = hash_nodes(&level[2 * index..level.len().min(2 * index + 2)]);
+            }
+            level.truncate(parent_count);
+            subtree_leaf_count *= 2;
+            visit_level(subtree_leaf_count, &level);
+        }
+        hash_root(leaf_count, &level.first().copied().unwrap_or_default())
     }
 
     /// Returns the root.

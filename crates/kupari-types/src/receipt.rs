@@ -10,7 +10,8 @@ use crate::encoding::decode_bounded_list;
 use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
     AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
-    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, RowLeaf, RowProof,
+    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, Roster, RowLeaf,
+    RowProof,
 };
 
 /// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
@@ -88,6 +89,12 @@ impl PaymentProof {
 
     /// Returns the proof for `payee`, if `batch` pays it and has [its totals](Batch::get_totals).
     pub fn from_batch(batch: &Batch, payee: AccountId) -> Option<Self> {
+        if let (HeaderBody::Rows { rows_root, .. }, Some(totals)) =
+            (&batch.header().body, batch.get_totals())
+            && let Some(proof) = batch.payments().find_cached_proof(payee, totals, rows_root)
+        {
+            return Some(Self::Row(proof));
+        }
         let totals = batch.get_totals().map(|totals| batch.payments().select_totals(totals));
         Self::new(batch.payments(), totals.into_iter().flatten(), payee)
     }
@@ -137,6 +144,12 @@ impl Receipt {
     /// Returns the payer.
     pub fn payer(&self) -> AccountId {
         self.certified.header.payer
+    }
+
+    /// Returns whether `roster` lists a signer of the certificate as unbonded. Such a key may complete the
+    /// certificate of a header that was never saved, so only a path to a head of the ledger proves the receipt.
+    pub fn has_unbonded_signer(&self, roster: &Roster) -> bool {
+        self.certified.certificate.signers.iter().any(|signer| roster.is_unbonded(signer))
     }
 
     pub(crate) fn get_row(&self) -> Option<&RowProof> {

@@ -3,7 +3,7 @@
 **Found by** a model that tested deposits after a rollback, and suspected the same of ranges. Another reproduced it on real processes.
 
 **Symptom.** A feed reported `payment.missing_range:member-1:1-3` with 111. After a restore from an earlier backup it had three `payment.received` events, with 1, 10 and 100.
-A client that only skips known ids credits 222. The [documented counting](../../../docs/recovery.md#the-feed-after-a-rollback) credits 111.
+A client that only skips known ids credits 222. The [documented counting](../../../internals/recovery.md#the-feed-after-a-rollback) credits 111.
 
 **Cause.** Only the payee's lost history said which payments it had reported as a sum. The payer was back, so their receipts arrived in time.
 

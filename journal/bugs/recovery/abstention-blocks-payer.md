@@ -17,8 +17,8 @@ that payment. Once the third restore has happened, nothing distinguishes this ca
 
 Each abstention would have to end before the next restore, without the payer. Asking q others for their locks is not enough, because a forgotten
 share can be completed later. They would also have to promise, durably, to lock no further header of that payer that names an earlier block. That is a new endorsement rule, it
-strands a batch that the payer signed before it went offline, and the safety model does not cover it. It was not built. The scenario
-`restores_block_offline_payer` stays an expected failure.
+strands a batch that the payer signed before it went offline, and the safety model does not cover it. It was not built. A [requested handover](../../decisions/requested-handovers.md) later
+provided that promise.
 
 **The withheld report.** With four members, a head that names a lost block may have the signatures of the restored member, a Byzantine one and a single honest
 one. If that honest member is slow and the ledger runs from an old copy, the restored member sees two confirmations and one silent member. It sees the same if a Byzantine member withholds its

@@ -1,7 +1,7 @@
 """A pair survives a node's restart while the network has a quorum.
 
 Members 0 and 2 have three nodes. Each has one node down, and restarts another with its intact disk, which
-docs/replication.md allows. Both are ready and pay. The leader of the pair (member 1) then restarts, and the
+internals/replication.md allows. Both are ready and pay. The leader of the pair (member 1) then restarts, and the
 pair must become ready again. `--control` omits the restarts at members 0 and 2.
 """
 

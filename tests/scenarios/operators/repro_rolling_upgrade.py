@@ -103,7 +103,8 @@ def upgrade_and_downgrade():
     restart_process(NEW_BINARY, "--ledger")
     assert count_new_formats() == (0, 0)
 
-    restart_node(NEW_BINARY, 1, 0)
+    result = run_program(NEW_BINARY, "devnet", "upgrade", "--directory", devnet.directory, "--interval", "0s")
+    assert result.returncode == 0, result.stderr
     wait_until("the new formats", lambda: count_new_formats() == (len(nodes), len(nodes)))
     assert get_status()["node"]["format_version"] == 9
     restart_node(NEW_BINARY, 1, 1)

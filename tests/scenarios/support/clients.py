@@ -102,10 +102,11 @@ def read_shipped_settings(name, nodes):
     """Returns packaging/proxies/`name` with the addresses of the three `nodes`."""
     source_directory = require_value(os.environ.get("KUPARI_SOURCE"), "KUPARI_SOURCE names a checkout")
     text = (Path(source_directory) / "packaging" / "proxies" / name).read_text()
-    expected_count = 3 * len(re.findall(r"(?m)^(?:upstream|backend) ", text))
+    expected_count = 3 * len(re.findall(r"(?m)^(?:upstream|backend|map \$kupari_probed_node) ", text))
     text, count = re.subn(r"10\.0\.0\.1(\d):7001", lambda match: f"127.0.0.1:{nodes[int(match[1])].port}", text)
     require_value(count == expected_count and "10.0.0." not in text, f"{name} has three example addresses per group")
-    return text
+    # A member with fewer nodes repeats an address, which nginx refuses as a key of a map.
+    return re.sub(r"(?ms)^ +(\S+) kupari_node_\d;\n(?=.*^ +\1 kupari_node_)", "", text)
 
 
 @contextlib.contextmanager

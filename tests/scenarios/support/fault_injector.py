@@ -189,7 +189,7 @@ class Injector:
         source = ("backup", None) if member in self.backups else self.choose_source(member)
         for node in self.cluster.members[member]:
             self.replace_disk(node, *(source if self.generator.random() < 0.8 else self.choose_source(member)))
-        # docs/replication.md requires the deletion of copies from before a loss.
+        # internals/replication.md requires the deletion of copies from before a loss.
         for directory in [
             *itertools.chain(*self.copies.pop(member, [])),
             *filter(None, [self.backups.pop(member, None)]),

@@ -1,4 +1,4 @@
-"""The self-test of record_checker.py: each corruption of a valid record must cause its violation."""
+"""The self-test of record_checker: each corruption of a valid record must cause its violation."""
 
 import itertools
 import pickle

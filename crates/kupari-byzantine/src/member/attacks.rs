@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use kupari_node::Setup;
+use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, QueueRequest, Request};
 use kupari_protocol::message::{
     AggregationMessage, Bundle, CatchUpMessage, CutRequest, CutScope, Direction, FeedMessage,
     ReceiptQuery,
 };
-use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::{Behavior, Spoiler};
 use kupari_types::{AccountId, Batch, Cut, Digest, MemberSet, PaymentList, Remittance, Time};
 use rand::RngExt;
@@ -36,8 +36,6 @@ pub(super) struct Attacker {
     setup: Arc<Setup>,
     /// The Byzantine member that this one pays.
     payee: AccountId,
-    /// In the order of the aggregator ranking.
-    ranking: Vec<AccountId>,
     honest_members: Vec<AccountId>,
     bundle_rate: u32,
     request_rate: u32,
@@ -64,7 +62,6 @@ impl Attacker {
             .any(|it| behaviors.contains(it));
         Self {
             payee,
-            ranking: rank_aggregators(&setup.membership),
             honest_members: setup
                 .membership
                 .registry
@@ -78,7 +75,7 @@ impl Attacker {
             next_proposal_ms: 0,
             proposals: Vec::new(),
             own_batch: None,
-            spoiler: Spoiler::new(rand::random_range(plan.load_times_ms.clone())),
+            spoiler: Spoiler::new(rand::random_range(plan.load_start_ms..=plan.get_load_end_ms())),
             setup,
         }
     }
@@ -153,7 +150,7 @@ impl Attacker {
             }
         }
         if links.has_behavior(Behavior::SpoilBundles) {
-            let honest_members = self.list_honest_aggregators(now, links);
+            let honest_members = Vec::from_iter(links.iter_honest_turns(now.unix_ms));
             let Setup { membership, member, keys, .. } = &*self.setup;
             let (chain, signer) = ((membership.as_ref(), cut), (*member, keys.as_ref() as _));
             for (to, message) in self.spoiler.poll_messages(
@@ -216,19 +213,9 @@ impl Attacker {
         }
     }
 
-    /// Returns the honest members in the order of their turns, from the current one.
-    fn list_honest_aggregators(&self, now: Time, links: &Links) -> Vec<AccountId> {
-        let mut members = self.ranking.clone();
-        members.rotate_left(
-            (now.unix_ms / Tuning::default().rotation_ms) as usize % self.ranking.len(),
-        );
-        members.retain(|&member| links.is_honest(member));
-        members
-    }
-
     /// Sends a small request with a large or costly answer to a member that payers depend on.
     fn send_request(&self, now: Time, links: &mut Links) {
-        let member_count = self.ranking.len();
+        let member_count = self.setup.membership.registry.account_count();
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..4) {
@@ -249,7 +236,7 @@ impl Attacker {
             }
         };
         let index = links.rng.random_range(0..REQUEST_TARGET_COUNT);
-        let target = self.list_honest_aggregators(now, links).get(index).copied();
+        let target = links.iter_honest_turns(now.unix_ms).nth(index);
         links.send_unchanged(target, &request);
         links.log.record_attack(Behavior::FloodRequests);
     }

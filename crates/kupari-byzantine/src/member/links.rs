@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kupari_node::Setup;
+use kupari_node::clock::read_unix_time_ms;
 use kupari_node::transport::{Endpoint, NodeId, Transport, bind_listener};
-use kupari_protocol::PeerMessage;
 use kupari_protocol::scheduler::Traffic;
-use kupari_sim::{Behavior, Corrupter, Observations};
+use kupari_protocol::{PeerMessage, rank_aggregators};
+use kupari_sim::{Behavior, Corrupter, Observations, iter_turns};
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::encode;
 use kupari_types::{AccountId, Digest, MemberSet};
@@ -31,8 +32,9 @@ pub(super) struct Links {
     pub log: AttackLog,
     pub rng: Xoshiro256PlusPlus,
     setup: Arc<Setup>,
-    behaviors: Vec<Behavior>,
+    pub behaviors: Vec<Behavior>,
     coalition: MemberSet,
+    ranking: Vec<AccountId>,
     /// The point that the whole coalition adds to or subtracts from its shares.
     share_offset: Endorsement,
     delayed_frames: BinaryHeap<Reverse<(Instant, AccountId, Bytes)>>,
@@ -56,6 +58,7 @@ impl Links {
             rng: Xoshiro256PlusPlus::seed_from_u64(plan.seed ^ u64::from(setup.member.0) << 48),
             setup: setup.clone(),
             behaviors,
+            ranking: rank_aggregators(&setup.membership),
             coalition: plan.get_coalition(),
             share_offset: SecretKeys::from_seed(&[0; 32]).endorse(&Digest::default()),
             delayed_frames: BinaryHeap::new(),
@@ -68,6 +71,11 @@ impl Links {
 
     pub fn is_honest(&self, member: AccountId) -> bool {
         !self.coalition.contains(member)
+    }
+
+    /// Iterates over the honest members in the order of their turns, from the one at `unix_ms`.
+    pub fn iter_honest_turns(&self, unix_ms: u64) -> impl Iterator<Item = AccountId> {
+        iter_turns(&self.ranking, unix_ms).filter(|&member| self.is_honest(member))
     }
 
     /// Keeps the batches that an honest member sent.
@@ -126,9 +134,11 @@ impl Links {
             let verifier = self.setup.membership.registry.verifier();
             verifier.aggregate_endorsements(&[*endorsement, offset]).unwrap_or(offset)
         };
+        let honest_primary = self.iter_honest_turns(read_unix_time_ms()).next();
         let mut corrupter = Corrupter {
             sender: self.setup.member,
             recipient,
+            honest_primary,
             behaviors: &self.behaviors,
             coalition: &self.coalition,
             observations: &self.observations,

@@ -23,7 +23,7 @@ pub struct EventPage {
 }
 
 /// One element of the feed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Event {
     /// Names the subject of the event. Opaque. After a rollback the same money can have other ids, so
     /// credit the increase of `data.total_minor` instead of comparing them.
@@ -146,7 +146,7 @@ impl EventData {
 }
 
 /// Saved payments, with the running total for their counterparty and direction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct WithTotal<T> {
     /// The payment or the range of payments.
     #[serde(flatten)]

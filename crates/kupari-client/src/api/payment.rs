@@ -346,7 +346,7 @@ serde_plain::derive_fromstr_from_deserialize!(Priority);
 serde_plain::derive_fromstr_from_deserialize!(WaitingOn);
 
 /// An accepted payment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Submission {
     /// The payment.
     #[serde(flatten)]

@@ -63,6 +63,7 @@ pub enum ErrorCode {
     RefundExceeded,
     PayeeClosed,
     CheckOutdated,
+    NotSupported,
     UnknownCursor,
     RequestTooLarge,
     QueueFull,
@@ -99,6 +100,7 @@ impl ErrorCode {
             | Self::RefundExceeded
             | Self::PayeeClosed
             | Self::NotCancellable
+            | Self::NotSupported
             | Self::CheckOutdated => StatusCode::CONFLICT,
             Self::UnknownCursor => StatusCode::GONE,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{LedgerSigned, LightList};
 use kupari_types::{Currency, Membership, Receipt, Roster};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -44,7 +45,7 @@ pub struct ReceiptDocument {
     pub details: Option<RemittanceDetails>,
     /// The header, certificate and Merkle paths, in Base64. The other fields are derived from it.
     pub proof: String,
-    /// Only with `settled=true`.
+    /// With `settled=true`, and whenever a signer of the certificate has got its bond back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub settlement: Option<ReceiptSettlement>,
@@ -79,7 +80,9 @@ fn deserialize_details<'de, D: Deserializer<'de>>(
 pub enum ReceiptDocumentError {
     #[error("proof is not an encoded receipt")]
     MalformedProof,
-    #[error("the committees in proof lack the signature of this network's ledger")]
+    #[error(
+        "the committees or the light accounts in proof lack the signature of this network's ledger"
+    )]
     InvalidRoster,
     #[error("network_id is not the hash of this genesis file")]
     OtherNetwork,
@@ -105,6 +108,9 @@ impl ReceiptDocumentError {
 fn encode_proof(receipt: &Receipt, roster: &Roster) -> Vec<u8> {
     if *roster == Roster::default() { encode(receipt) } else { encode(&(receipt, roster)) }
 }
+
+/// A receipt, and the committees and the light accounts that its proof has.
+type ProofParts = (Receipt, Option<Roster>, Option<LedgerSigned<LightList>>);
 
 impl ReceiptDocument {
     /// Exports the payment `sequence` of a verified `receipt`, without the ids and texts of its other
@@ -144,20 +150,40 @@ impl ReceiptDocument {
         if actual == expected { Ok(()) } else { Err(ReceiptDocumentError::AlteredJson) }
     }
 
-    fn split_proof(&self) -> Result<(Receipt, Option<Roster>), ReceiptDocumentError> {
+    /// Appends the `records` of the light accounts in `receipt`, which this document describes, to its proof.
+    pub fn add_light_records(
+        &mut self,
+        membership: &Membership,
+        receipt: &Receipt,
+        records: &LedgerSigned<LightList>,
+    ) {
+        self.proof = BASE64_STANDARD.encode(encode(&(receipt, membership.roster(), records)));
+    }
+
+    fn split_proof(&self) -> Result<ProofParts, ReceiptDocumentError> {
         let bytes =
             BASE64_STANDARD.decode(&self.proof).or(Err(ReceiptDocumentError::MalformedProof))?;
-        let with_roster = || decode(&bytes).map(|(receipt, roster)| (receipt, Some(roster)));
-        let parts = decode(&bytes).map(|receipt| (receipt, None)).or_else(|_| with_roster());
-        parts.or(Err(ReceiptDocumentError::MalformedProof))
+        let with_roster = || decode(&bytes).map(|(receipt, roster)| (receipt, Some(roster), None));
+        let with_records = || {
+            let (receipt, roster, records) = decode(&bytes)?;
+            let roster = Some(roster).filter(|roster| *roster != Roster::default());
+            std::io::Result::Ok((receipt, roster, Some(records)))
+        };
+        let parts = decode(&bytes).map(|receipt| (receipt, None, None)).or_else(|_| with_roster());
+        parts.or_else(|_| with_records()).or(Err(ReceiptDocumentError::MalformedProof))
     }
 
     /// Returns `membership` with the committees in `proof`, which the ledger has signed, if those are later.
+    /// Its directory gets the light accounts in `proof`.
     pub fn extend_membership(
         &self,
         membership: &Arc<Membership>,
     ) -> Result<Arc<Membership>, ReceiptDocumentError> {
-        match self.split_proof()?.1 {
+        let (_, roster, records) = self.split_proof()?;
+        if records.is_some_and(|records| records.verify(membership).is_none()) {
+            return Err(ReceiptDocumentError::InvalidRoster);
+        }
+        match roster {
             Some(roster) if !roster.verify(&membership.config) => {
                 Err(ReceiptDocumentError::InvalidRoster)
             }
@@ -173,7 +199,7 @@ impl ReceiptDocument {
     pub fn decode_proof(&self, membership: &Membership) -> Result<Receipt, ReceiptDocumentError> {
         use ReceiptDocumentError::{Mismatch, OtherNetwork};
 
-        let (receipt, _) = self.split_proof()?;
+        let (receipt, ..) = self.split_proof()?;
         let expected = Self::describe_payment(membership, &receipt, self.sequence)
             .ok_or(Mismatch("sequence"))?;
         let checks = [

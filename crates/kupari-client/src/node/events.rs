@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde::de::value::MapDeserializer;
 use serde_json::value::RawValue;
 
-use super::{NodeClient, NodeError, fetch_json};
+use super::{JsonBody, NodeClient, NodeError, send};
 use crate::api::{Event, EventData, EventPage};
 
 impl NodeClient {
@@ -26,19 +27,72 @@ impl NodeClient {
         let start = Instant::now();
         let (mut after, mut remaining_wait) = (after.map(str::to_owned), wait);
         loop {
-            let request = self
-                .create_waiting_request(Method::GET, &["v1", "events"], remaining_wait)
-                .query(&[("after", after)])
-                .query(&[("limit", limit)]);
-            let UnfilteredPage { data: events, next_cursor } = fetch_json(request).await?;
-            let is_end = events.is_empty();
-            let data = Vec::from_iter(events.into_iter().filter_map(|event| event.0));
-            if is_end || !data.is_empty() {
-                return Ok(EventPage { data, next_cursor });
+            let body = self.fetch_event_body(after.as_deref(), limit, remaining_wait).await?;
+            let (page, skipped_count) = parse_page(&body)?;
+            if skipped_count == 0 || !page.data.is_empty() {
+                return Ok(page);
             }
-            (after, remaining_wait) = (Some(next_cursor), wait.saturating_sub(start.elapsed()));
+            (after, remaining_wait) =
+                (Some(page.next_cursor), wait.saturating_sub(start.elapsed()));
         }
     }
+
+    /// Like [`Self::get_events`], but returns before the events are parsed. A reader of tens of thousands of
+    /// events per second can so request the next page meanwhile.
+    pub async fn get_encoded_events(
+        &self,
+        after: Option<&str>,
+        limit: u32,
+        wait: Duration,
+    ) -> Result<EncodedEventPage, NodeError> {
+        #[derive(Deserialize)]
+        struct Outline {
+            #[serde(rename = "data")]
+            _events: IgnoredAny,
+            next_cursor: String,
+        }
+        let body = self.fetch_event_body(after, limit, wait).await?;
+        let Outline { next_cursor, .. } = body.parse()?;
+        Ok(EncodedEventPage { body, next_cursor })
+    }
+
+    async fn fetch_event_body(
+        &self,
+        after: Option<&str>,
+        limit: u32,
+        wait: Duration,
+    ) -> Result<JsonBody, NodeError> {
+        let request = self
+            .create_waiting_request(Method::GET, &["v1", "events"], wait)
+            .query(&[("after", after)])
+            .query(&[("limit", limit)]);
+        JsonBody::read(send(request).await?).await
+    }
+}
+
+/// A page of the feed as the node has sent it.
+pub struct EncodedEventPage {
+    body: JsonBody,
+    /// The value of `after` for the next request.
+    pub next_cursor: String,
+}
+
+impl EncodedEventPage {
+    /// Returns the events of known types. The feed may continue although there is none.
+    pub fn parse_events(&self) -> Result<Vec<Event>, NodeError> {
+        Ok(parse_page(&self.body)?.0.data)
+    }
+}
+
+/// Returns the page without the events of unknown types, and their number.
+fn parse_page(body: &JsonBody) -> Result<(EventPage, usize), NodeError> {
+    if let Ok(page) = body.parse() {
+        return Ok((page, 0));
+    }
+    let UnfilteredPage { data: events, next_cursor } = body.parse()?;
+    let skipped_count = events.iter().filter(|event| event.0.is_none()).count();
+    let data = events.into_iter().filter_map(|event| event.0).collect();
+    Ok((EventPage { data, next_cursor }, skipped_count))
 }
 
 #[derive(Deserialize)]

@@ -10,7 +10,7 @@ use crate::{AdmissionError, AuthenticatedTransaction};
 const TRANSACTIONS_PER_BLOCK: usize = 2_048;
 /// For the node key and the owner key each, so that a stolen node key cannot keep the owner's request out.
 const QUEUED_TRANSACTIONS_PER_KEY: usize = 2;
-const OPENINGS_PER_BLOCK: usize = 2 * MAX_OPENINGS_PER_TRANSACTION;
+const OPENINGS_PER_BLOCK: usize = 6 * MAX_OPENINGS_PER_TRANSACTION;
 const MAX_QUEUED_OPENINGS: usize = 2 * OPENINGS_PER_BLOCK;
 
 /// An account, and whether its owner key has signed.

@@ -72,6 +72,24 @@ fn joint_certificate_needs_both_quorums_and_a_later_one_has_no_departed_signer()
 }
 
 #[test]
+fn member_requests_three_handovers_and_then_one_per_closing_window() {
+    let mut fixture = Fixture::new(4);
+    let first_height = fixture.ledger.view().height + 1;
+    for _ in 0..3 {
+        fixture.assert_applied(PAYER, Transaction::RequestHandover);
+        fixture.run_handover(1..4);
+    }
+    assert!(fixture.ledger.view().height + 1 < first_height + CLOSING_WINDOW);
+    fixture.assert_redundant(PAYER, Transaction::RequestHandover);
+    fixture.produce_blocks(CLOSING_WINDOW);
+    fixture.assert_applied(PAYER, Transaction::RequestHandover);
+    fixture.assert_redundant(PAYEE, Transaction::RequestHandover);
+    assert_eq!(fixture.ledger.view().governance.stall_height, None);
+    fixture.run_handover(1..4);
+    assert_eq!(fixture.network.membership.get_committee_version(), 0);
+}
+
+#[test]
 fn retired_certificate_advances_no_cut_and_an_expired_one_halts_nothing() {
     let old = Fixture::new(4);
     let (cut, quorum) = (old.create_cut(&[(PAYER, PAYEE, 1)]), [PAYER, PAYEE, LEAVER]);

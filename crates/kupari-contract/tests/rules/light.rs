@@ -19,7 +19,7 @@ const LIGHT_DEPOSIT: u64 = 2_000;
 const FIRM: AccountId = AccountId::from_light_index(0);
 const OTHER_FIRM: AccountId = AccountId::from_light_index(1);
 
-fn iter_firms(count: usize) -> impl Iterator<Item = AccountId> + Clone {
+pub fn iter_firms(count: usize) -> impl Iterator<Item = AccountId> + Clone {
     (0..count).map(AccountId::from_light_index)
 }
 
@@ -28,7 +28,7 @@ fn list_entries(cut: &Cut) -> Vec<CutEntry> {
 }
 
 /// Returns an upload of `cut` with one head per part.
-fn create_parts(cut: &Cut, upload_id: Digest) -> Vec<Transaction> {
+pub fn create_parts(cut: &Cut, upload_id: Digest) -> Vec<Transaction> {
     let entries = list_entries(cut);
     let count = entries.len() as u16;
     let create_part =
@@ -61,7 +61,7 @@ impl Fixture {
         self.produce_block();
     }
 
-    fn submit_closing(
+    pub fn submit_closing(
         &mut self,
         account: AccountId,
         signer: AccountId,

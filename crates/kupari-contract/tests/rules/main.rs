@@ -16,4 +16,5 @@ mod restore;
 mod seals;
 mod settlements;
 mod upgrades;
+mod uploads;
 mod wallets;

@@ -31,7 +31,10 @@ impl IdScheme {
     pub fn format_id(&self, index: u32) -> String {
         match self {
             Self::Prefixed(prefix) => format!("{prefix}{index}"),
-            &Self::Uuid { run_id } => format_uuid(u64::from(run_id) << 32 | u64::from(index)),
+            &Self::Uuid { run_id } => {
+                let text = format_uuid(u64::from(run_id) << 32 | u64::from(index));
+                String::from_utf8_lossy(&text).into_owned()
+            }
         }
     }
 
@@ -55,22 +58,32 @@ pub(super) fn is_generated_id(id: &str) -> bool {
 }
 
 /// The first 8 and the last 8 digits are a permutation of `number`, and the others its checksum.
-fn format_uuid(number: u64) -> String {
+fn format_uuid(number: u64) -> [u8; 36] {
     let product = number.wrapping_mul(MULTIPLIER);
     let checksum = (product ^ product >> 29).wrapping_mul(MULTIPLIER);
     let [first, second, third, fourth] = [48, 32, 16, 0].map(|shift| (checksum >> shift) as u16);
-    let (version, variant) = (0x4000 | second & 0x0fff, 0x8000 | third & 0x3fff);
-    format!(
-        "{:08x}-{first:04x}-{version:04x}-{variant:04x}-{fourth:04x}{:08x}",
-        product >> 32,
-        product as u32
-    )
+    let (version, variant): (u16, u16) = (0x4000 | second & 0x0fff, 0x8000 | third & 0x3fff);
+    let mut text = [b'-'; 36];
+    for (range, value) in [
+        (0..8, product >> 32),
+        (9..13, first.into()),
+        (14..18, version.into()),
+        (19..23, variant.into()),
+        (24..28, fourth.into()),
+        (28..36, product),
+    ] {
+        for (index, digit) in text[range].iter_mut().rev().enumerate() {
+            *digit = b"0123456789abcdef"[(value >> (4 * index) & 15) as usize];
+        }
+    }
+    text
 }
 
 fn parse_uuid(id: &str) -> Option<u64> {
     let parse_digits = |digits| u64::from_str_radix(digits, 16).ok();
     let product = parse_digits(id.get(..8)?)? << 32 | parse_digits(id.get(28..)?)?;
-    Some(product.wrapping_mul(INVERSE_MULTIPLIER)).filter(|&number| format_uuid(number) == id)
+    Some(product.wrapping_mul(INVERSE_MULTIPLIER))
+        .filter(|&number| format_uuid(number) == id.as_bytes())
 }
 
 #[cfg(test)]

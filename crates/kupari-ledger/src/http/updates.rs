@@ -1,5 +1,6 @@
 //! The calls by which nodes follow the ledger.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use axum::Extension;
@@ -8,7 +9,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use kupari_types::encoding::{decode, encode};
+use futures_util::stream;
+use kupari_types::encoding::decode;
 use kupari_types::ledger::api::MAX_WAIT_MS;
 use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
 use kupari_types::{HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership};
@@ -24,6 +26,8 @@ use crate::clock::Reading;
 pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
 /// The same for a view without light accounts, after 100,000 starts of the ledger.
 const MAX_MEMBER_VIEW_BYTES: usize = 2 << 20;
+/// A larger view shares its memory among the responses.
+const MAX_COPIED_VIEW_BYTES: usize = 64 << 10;
 const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_ACCOUNT_COUNT) + 64;
 
 pub(super) async fn get_update(
@@ -66,8 +70,12 @@ pub(super) async fn get_update(
     if !wait.is_zero() && timeout(wait, next).await.is_err() {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let answer = shared.get_publication().create_update(shared, &query);
-    Ok(([(CONTENT_TYPE, BINARY)], encode(&answer)).into_response())
+    let parts = shared.get_publication().encode_update(shared, &query);
+    let body = match parts[0].len() > MAX_COPIED_VIEW_BYTES {
+        true => Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>))),
+        false => parts.concat().into(),
+    };
+    Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
 }
 
 pub(super) async fn confirm_view(

@@ -125,6 +125,23 @@ fn hidden_certificate_settles_after_its_signer_ends_an_abstention() {
     check_abstention(&prefix, MarkFollowsAbstention);
 }
 
+/// Two of four members are more than n - q. A header has a hidden certificate, and no member applies a head, so only
+/// handovers end the abstentions.
+#[test]
+fn successive_rollbacks_are_safe_with_a_handover_between_them() {
+    let run_step = |member, view_epoch, step| Action::Run { member, view_epoch, step };
+    let prefix = [
+        FIRST_SHARE,
+        run_step(1, 0, Step::Sign { header: 1, epoch: 0 }),
+        Action::RollBack { member: 0 },
+        Action::AdvanceEpoch,
+    ];
+    let model = Model { committees: &[FOUR, FOUR, FOUR], max_rollbacks: 2, ..BASE };
+    assert_outcome_after(&model, &prefix, None);
+    let model = Model { rules: RuleSet { removed: Some(AbstainerDoesNotReport) }, ..model };
+    assert_outcome_after(&model, &prefix, Some(SavedHeaderCannotSettle));
+}
+
 #[test]
 fn unbonded_keys_cannot_certify_a_rival() {
     check_model(

@@ -26,6 +26,10 @@ impl ApiError {
         Self(Problem::new(code, truncate(&detail.to_string())).with_field(truncate(field)))
     }
 
+    pub(super) fn not_supported(detail: &str) -> Self {
+        Self(Problem::new(ErrorCode::NotSupported, detail))
+    }
+
     /// The core answered a request with another request's kind of response, which is a bug.
     pub(super) fn unexpected_response() -> Self {
         tracing::error!("the core's response does not match the request");

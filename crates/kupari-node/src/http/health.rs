@@ -93,7 +93,7 @@ async fn collect_status(api: &Api) -> Status {
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
     if offline_payer_count > 0 {
-        warnings.push(format!("the member abstains on {offline_payer_count} offline payers after a rollback; start them before more members are restored, or they may find no quorum on their return"));
+        warnings.push(format!("the member abstains on {offline_payer_count} offline payers after a rollback; restore no other member until they are back or a handover has ended that, or they may find no quorum on their return"));
     }
     let key_used_elsewhere = local.node.as_ref().is_some_and(|node| node.is_key_used_elsewhere);
     if key_used_elsewhere {

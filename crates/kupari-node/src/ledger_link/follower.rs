@@ -89,7 +89,7 @@ impl Follower {
         // The core needs an answer at once at the start, after a failure, and for missing heads.
         let (mut wait_ms, mut heads) = (0, None::<HeadCollector>);
         // A new request would discard the earlier pages, and the core repeats it with every block.
-        let mut has_earlier_page = false;
+        let (mut has_earlier_page, mut sealed_rows) = (false, Vec::new());
         loop {
             let answer = tokio::select! {
                 answer = self.fetch_answer(wait_ms, heads.as_ref().map(|it| it.indexes().clone())) => answer,
@@ -121,8 +121,10 @@ impl Follower {
                     if let Some(collector) = &mut heads {
                         let entries = collector.add_page(&update.view, update.entries);
                         has_earlier_page = entries.is_none();
+                        sealed_rows.append(&mut update.sealed_rows);
                         let Some(entries) = entries else { continue };
                         update.entries = entries;
+                        update.sealed_rows = std::mem::take(&mut sealed_rows);
                     }
                     if was_failing {
                         info!(height = update.view.height, "following the ledger again");
@@ -198,7 +200,7 @@ impl Follower {
         let indexes =
             HeadIndexes::from_view(view, |payer, index| if payer.is_light() { index } else { 0 });
         let answer = self.fetch_answer(0, Some(indexes)).await?;
-        let cut = answer.and_then(|UpdateAnswer { view, heads }| {
+        let cut = answer.and_then(|UpdateAnswer { view, heads, .. }| {
             Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
         });
         let cut = cut.ok_or(LedgerError::InvalidSignature)?;
@@ -268,7 +270,12 @@ impl Follower {
         self.base_block =
             result.with_context(|| format!("cannot store block {height} in data_directory"))?;
         self.stored = ObservedView { view: view.into(), signature: Some(signature) };
-        Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries })
+        Ok(LedgerUpdate {
+            view: self.stored.view.clone(),
+            signature,
+            entries,
+            sealed_rows: answer.sealed_rows,
+        })
     }
 }
 

@@ -49,9 +49,21 @@ impl TrafficMetrics {
 
     /// Replaces all round trips, so that a member that has disconnected has none. The label is no
     /// name, because `/metrics` needs no token.
-    pub fn set_round_trips(&self, round_trips_ms: &[(AccountId, u32)]) {
-        self.round_trips.clear();
-        for &(peer, round_trip_ms) in round_trips_ms {
+    /// `previous_ms` is the argument of the previous call.
+    pub fn set_round_trips(
+        &self,
+        round_trips_ms: &[(AccountId, u32)],
+        previous_ms: &[(AccountId, u32)],
+    ) {
+        let has_same_peers = !previous_ms.is_empty()
+            && round_trips_ms.iter().map(|it| it.0).eq(previous_ms.iter().map(|it| it.0));
+        if !has_same_peers {
+            self.round_trips.clear();
+        }
+        for (index, &(peer, round_trip_ms)) in round_trips_ms.iter().enumerate() {
+            if has_same_peers && previous_ms[index].1 == round_trip_ms {
+                continue;
+            }
             let labels = [("peer", peer.index().to_string())];
             self.round_trips.get_or_create(&labels).set(f64::from(round_trip_ms) / 1e3);
         }

@@ -1,4 +1,4 @@
-//! The rule that decides whether a payment repeats another. docs/duplicates.md states it for users.
+//! The rule that decides whether a payment repeats another. internals/payment-files.md states it for users.
 //!
 //! An accepted payment *records* fingerprints, which the search index stores. A new payment *probes*
 //! for fingerprints, and repeats each payment that has recorded one of them. So a check reads only

@@ -96,6 +96,7 @@ impl Transport {
         self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
         self.ping_contested_links();
         self.measure_quorum_distance();
+        self.start_passive_dials();
         self.send_leader_hints();
         if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
             self.apply_policy();
@@ -171,14 +172,28 @@ impl Transport {
         }
     }
 
-    /// If `endpoint` has no link that sends, dials its other admitted nodes, each after its delay.
+    /// Like [`Self::start_dialers`], but a follower dials other members only when their turn comes.
     fn restart_dialers(
         &mut self,
         endpoint: Endpoint,
         get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
     ) {
-        let (limits, first_start) =
-            (endpoint.get_limits(), Instant::now() + self.draw_passive_delay(endpoint));
+        let is_linked =
+            self.endpoints.get(&endpoint).and_then(EndpointState::get_sending_link).is_some();
+        if is_linked || !self.queue_passive_dial(endpoint) {
+            self.start_dialers(endpoint, get_delay);
+        } else if let Some(state) = self.endpoints.get_mut(&endpoint) {
+            state.dialers.clear();
+        }
+    }
+
+    /// If `endpoint` has no link that sends, dials its other admitted nodes, each after its delay.
+    pub(super) fn start_dialers(
+        &mut self,
+        endpoint: Endpoint,
+        get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
+    ) {
+        let (limits, first_start) = (endpoint.get_limits(), Instant::now());
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         if state.get_sending_link().is_some() {
             return;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -125,6 +126,7 @@ impl LinkGroup {
         let driver = async move {
             // An error means that the transport was dropped, and `closed` is then ready too.
             let report = |result| drop(reports.send(LinkReport { id, remote, result }));
+            let socket = stream.get_ref().0.get_ref().as_raw_fd();
             let (reader, writer) = tokio::io::split(stream);
             let reading =
                 read_frames(reader, limits, budget, &eviction, |received| match received {
@@ -135,12 +137,13 @@ impl LinkGroup {
                         {
                             is_receiving.store(true, Ordering::Relaxed);
                         }
-                        scheduler.handle_header(id, header);
+                        scheduler.handle_header(id, socket, header);
                     }
                     Received::Message(message) => report(Ok(message)),
                 });
             let writing = async {
-                let Err(error) = write_frames(writer, limits, &scheduler, id, &wakeup).await;
+                let Err(error) =
+                    write_frames(writer, socket, limits, &scheduler, id, &wakeup).await;
                 if matches!(error.kind(), BrokenPipe | ConnectionReset) {
                     tokio::time::sleep(DRAIN_TIMEOUT).await;
                 }

@@ -2,18 +2,31 @@
 //!
 //! A handshake takes three round trips, and a new leader needs one with a quorum before it can pay. So the
 //! followers of a member that is far from a quorum make theirs in advance. Such a link carries almost
-//! nothing: it is opened slowly, pinged seldom, and checked when its node begins to need it.
+//! nothing: it is opened slowly under load, pinged seldom, and checked when its node begins to need it.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+
+use kupari_types::AccountId;
+use rand::seq::SliceRandom;
 
 use super::endpoint::EndpointState;
-use super::{Endpoint, Transport};
+use super::{Endpoint, TIMER_INTERVAL, Transport};
 
 /// With a shorter round trip to a quorum, handshakes take little of a failover's time.
 const MIN_FAR_ROUND_TRIP_MS: u64 = 20;
-/// Followers spread their dials over this time for each member, so that handshakes delay no payment.
-const DIAL_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
+/// The members that a follower dials in each tick of the transport. Under load, handshakes must delay no payment.
+const IDLE_DIAL_COUNT: usize = 12;
+const LOADED_DIAL_COUNT: usize = 1;
+/// A follower that gets this much from its siblings in one tick is under load.
+const MIN_LOADED_BYTES: usize = 16 << 10;
+
+/// The members that a follower has yet to dial.
+#[derive(Default)]
+pub(super) struct PassiveDials {
+    members: Vec<AccountId>,
+    /// What has arrived from siblings since the previous tick.
+    pub sibling_bytes: usize,
+}
 
 impl Transport {
     /// Notes when every quorum of this leader has a far member. The member keeps that result while it runs.
@@ -46,19 +59,43 @@ impl Transport {
     /// Tells the scheduler which links of a peer's `state` carry no payments.
     pub(super) fn mark_passive_links(&self, state: &EndpointState) {
         let is_active = self.connector.handshaker.lock_policy().is_active();
+        // The link to a leader that has vanished never says that it stopped leading.
+        let leader = state.get_sending_link().map(|link| link.remote);
         self.peers.scheduler.update(|scheduler, _| {
             for link in &state.links {
-                scheduler.set_passive(link.id, !is_active || !link.may_send);
+                let is_used = is_active && link.may_send && Some(link.remote) == leader;
+                scheduler.set_passive(link.id, !is_used);
             }
         });
     }
 
-    /// Returns how much later than otherwise the node dials `endpoint`.
-    pub(super) fn draw_passive_delay(&self, endpoint: Endpoint) -> Duration {
-        let is_urgent = matches!(endpoint, Endpoint::Sibling(_))
-            || self.connector.handshaker.lock_policy().is_active();
-        let period = DIAL_PERIOD_PER_MEMBER * self.addresses.len() as u32;
-        if is_urgent { Duration::ZERO } else { period.mul_f64(rand::random()) }
+    /// Queues the dial of `endpoint` and returns true, if its link would be passive.
+    pub(super) fn queue_passive_dial(&mut self, endpoint: Endpoint) -> bool {
+        let Endpoint::Peer(member) = endpoint else { return false };
+        let policy = self.connector.handshaker.lock_policy();
+        let is_passive = policy.admits_peers() && !policy.is_active();
+        if is_passive && !self.passive_dials.members.contains(&member) {
+            self.passive_dials.members.push(member);
+        }
+        is_passive
+    }
+
+    /// Starts the queued dials of one tick.
+    pub(super) fn start_passive_dials(&mut self) {
+        let PassiveDials { members, sibling_bytes } = &mut self.passive_dials;
+        let is_loaded = std::mem::take(sibling_bytes) >= MIN_LOADED_BYTES;
+        let count = if is_loaded { LOADED_DIAL_COUNT } else { IDLE_DIAL_COUNT };
+        // A node that has become active has dialed every member.
+        if self.connector.handshaker.lock_policy().is_active() {
+            members.clear();
+        }
+        members.shuffle(&mut rand::rng());
+        for member in members.split_off(members.len().saturating_sub(count)) {
+            let offset = TIMER_INTERVAL.mul_f64(rand::random());
+            self.start_dialers(Endpoint::Peer(member), |hints, remote| {
+                offset + hints.get_dial_delay(remote)
+            });
+        }
     }
 
     /// Pings the links that keep out another process of their node, which has probably restarted.

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use kupari_protocol::scheduler::{Frame, FrameHeader, PingTiming, SendScheduler};
+use kupari_protocol::scheduler::{Frame, FrameHeader, HostDelay, PingTiming, SendScheduler};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::limits::{Limits, SEND_TIMEOUT};
 use super::link::LinkId;
+use super::socket_times::{SocketTimes, read_socket_times};
 
 /// A scheduler, and the writers that wait for its frames. Clones share them.
 #[derive(Clone)]
@@ -57,12 +59,16 @@ impl SharedScheduler {
         state.scheduler.close_link(id);
     }
 
-    /// Passes on the header of a frame that arrived on link `id`.
-    pub fn handle_header(&self, id: LinkId, header: FrameHeader) {
+    /// Passes on the header of a frame that arrived on link `id`, whose descriptor is `socket`.
+    pub fn handle_header(&self, id: LinkId, socket: RawFd, header: FrameHeader) {
         self.update(|scheduler, now_ms| match header {
             FrameHeader::Chunk { .. } => scheduler.handle_chunk(id),
             FrameHeader::Ping(token) => scheduler.handle_ping(id, token),
-            FrameHeader::Ack(token) => scheduler.handle_ack(now_ms, id, token),
+            FrameHeader::Ack { token, wait_ms: remote_wait_ms } => {
+                let SocketTimes { wait_ms, min_round_trip_ms } = read_socket_times(socket);
+                let host_delay = HostDelay { wait_ms: wait_ms + remote_wait_ms, min_round_trip_ms };
+                scheduler.handle_ack(now_ms, id, token, host_delay);
+            }
         });
     }
 
@@ -75,6 +81,7 @@ impl SharedScheduler {
 /// together share a TLS record and a system call.
 pub(super) async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
+    socket: RawFd,
     limits: &Limits,
     scheduler: &SharedScheduler,
     id: LinkId,
@@ -88,7 +95,11 @@ pub(super) async fn write_frames(
                 && let Some(frame) = scheduler.poll_frame(now_ms, id)
             {
                 byte_count += frame.get_wire_bytes();
-                frames.push((frame.get_header().to_bytes(), frame));
+                let mut header = frame.get_header();
+                if let FrameHeader::Ack { wait_ms, .. } = &mut header {
+                    *wait_ms = read_socket_times(socket).wait_ms;
+                }
+                frames.push((header.to_bytes(), frame));
             }
         });
         if frames.is_empty() {

@@ -12,6 +12,7 @@
 
 mod delegation;
 mod round;
+mod solo;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Hea
 
 use self::delegation::Delegation;
 use self::round::{BundleRound, Origin};
+use self::solo::SoloRounds;
 use self::suspects::Suspects;
 use self::ticker::Ticker;
 use super::endorser::MAX_REDUCTION_COUNT;
@@ -35,7 +37,7 @@ use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::pacemaker::Pacemaker;
-use crate::chain::rules::{Validation, validate_batch, validate_chain};
+use crate::chain::rules::{Validation, validate_batch};
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
 use crate::safety::iter_chains;
@@ -44,6 +46,9 @@ use crate::step::invalid::{InvalidData, check_payees};
 
 /// Late rounds stay open, because late endorsements can still complete them.
 const MAX_LATE_ROUND_COUNT: usize = 8;
+/// The most batches of light accounts in open rounds, of which one bundle has at most half. Their rate thus follows
+/// what the members can do, and a member's bundle waits behind no more than these.
+const MAX_OPEN_LIGHT_COUNT: usize = 4_096;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
@@ -67,13 +72,13 @@ pub(crate) struct Aggregator {
     queue: SubmissionQueue,
     /// By payer, the index of the latest batch that it has queued in this step.
     unanswered: BTreeMap<AccountId, u64>,
-    /// Chains that each get a bundle of their own, two per timeout.
-    solo_chains: Vec<Vec<Arc<Batch>>>,
+    pub solo_rounds: SoloRounds,
     /// Oldest first.
     rounds: Vec<BundleRound>,
     suspects: Suspects,
+    /// By payer, the highest index in a certified bundle of this aggregator.
+    certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
-    next_solo_bundle_ms: u64,
     /// The number of key changes under which `queue` is verified.
     key_change_count: usize,
     pub delegation: Delegation,
@@ -86,38 +91,36 @@ impl Aggregator {
             unverified: Vec::new(),
             queue: SubmissionQueue::new(step.membership.registry.account_count()),
             unanswered: BTreeMap::new(),
-            solo_chains: Vec::new(),
+            solo_rounds: SoloRounds::default(),
             rounds: Vec::new(),
             suspects: Suspects::default(),
+            certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
-            next_solo_bundle_ms: 0,
             delegation: Delegation::default(),
         }
     }
 
-    /// Collects a quorum for one payer's `batches` alone, so that no other payer and no false objection
-    /// can hold them up. Their signatures must be valid.
-    pub fn request_solo_round(&mut self, step: &mut Step, batches: Vec<Arc<Batch>>) {
-        let Some(payer) = batches.first().map(|batch| batch.header().payer) else { return };
-        self.solo_chains.retain(|queued| queued[0].header().payer != payer);
-        let position = if payer == step.member { 0 } else { self.solo_chains.len() };
-        self.solo_chains.insert(position, batches);
-        step.wake_at(0);
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.queue.add_accounts(account_count);
     }
 
+    /// Checks `batch` for a conflict, and queues it if it `is_accepted`.
     pub fn handle_submit(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
         from: AccountId,
         batch: Arc<Batch>,
+        is_accepted: bool,
     ) -> Result<(), InvalidData> {
         check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
         match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
             Validation::Conflict(other) => chain.check_double_spend(step, &other, batch.signed()),
-            Validation::Behind if from != step.member && !self.has_parent(&batch) => {
+            Validation::Behind
+                if is_accepted && from != step.member && !self.has_parent(&batch) =>
+            {
                 note_deferred_batch(step, chain, &batch);
                 chain.fetch_queue.push(from, FetchReason::Unknown)
             }
@@ -131,7 +134,7 @@ impl Aggregator {
             step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
-        if !self.queue.contains(&batch) {
+        if is_accepted && !self.queue.contains(&batch) {
             self.unverified.push((from, batch));
         }
         if self.unverified.len() >= MAX_UNVERIFIED_COUNT {
@@ -202,8 +205,22 @@ impl Aggregator {
                 AggregationMessage::Certificate { certificate: certificate.clone(), time_ms },
             );
         }
-        for round in self.rounds.extract_if(.., |round| round.root == certificate.root) {
-            self.suspects.release_payers(&round.suspected_payers);
+        if let Some(index) = self.rounds.iter().position(|round| round.root == certificate.root) {
+            let round = self.rounds.remove(index);
+            self.note_certified_round(step, &round);
+        }
+    }
+
+    fn note_certified_round(&mut self, step: &Step, round: &BundleRound) {
+        tracing::debug!(
+            batch_count = round.bundle.batches.len(),
+            duration_ms = step.now_ms() - round.started_ms,
+            "certified a bundle"
+        );
+        self.suspects.release_payers(&round.suspected_payers);
+        for header in round.bundle.batches.iter().map(|batch| batch.header()) {
+            let index = self.certified_indexes.entry(header.payer).or_default();
+            *index = header.index.max(*index);
         }
     }
 
@@ -223,7 +240,7 @@ impl Aggregator {
 
     pub fn handle_deferral(&mut self, from: AccountId, root: &Digest, payers: &AccountSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
-            round.note_objection(from, payers.iter());
+            round.note_deferral(from, payers);
         }
     }
 
@@ -235,7 +252,14 @@ impl Aggregator {
         pacemaker: &Pacemaker,
         ranking: &Ranking,
     ) -> Vec<Arc<Bundle>> {
-        self.verify_submissions(step, chain);
+        // Light batches arrive one by one and get no answer, so they wait for the tick to be verified together.
+        if self.queue.is_empty()
+            || self.ticker.poll_tick(step)
+            || self.unverified.iter().any(|(_, batch)| !batch.header().payer.is_light())
+            || self.key_change_count != step.membership.roster().key_changes().len()
+        {
+            self.verify_submissions(step, chain);
+        }
         for index in 0..self.rounds.len() {
             self.advance_round(step, pacemaker, index);
         }
@@ -280,7 +304,7 @@ impl Aggregator {
         // Any number of light accounts may split their locks, which must not fail the members' bundle.
         let light =
             shared.split_off(shared.partition_point(|batch| !batch.header().payer.is_light()));
-        let chains = [shared, light, self.take_solo_batches(step, chain, pacemaker)];
+        let chains = [shared, light, self.solo_rounds.take_batches(step, chain, pacemaker)];
         let bundles = chains.into_iter().filter(|batches| !batches.is_empty());
         let bundles = Vec::from_iter(bundles.map(|batches| Arc::new(Bundle { batches })));
         bundles.iter().for_each(|bundle| self.start_round(step, pacemaker, bundle.clone(), None));
@@ -306,12 +330,7 @@ impl Aggregator {
                 ShareCheck::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
-                    self.suspects.release_payers(&round.suspected_payers);
-                    tracing::debug!(
-                        batch_count = round.bundle.batches.len(),
-                        duration_ms = step.now_ms() - round.started_ms,
-                        "certified a bundle"
-                    );
+                    self.note_certified_round(step, &round);
                     certificates.push(certificate.clone());
                     let (certificate, time_ms) =
                         (certificate.into_inner(), ranking.get_time_ms(step));
@@ -338,7 +357,14 @@ impl Aggregator {
             return;
         }
         round.deadline_ms = None;
-        tracing::debug!(is_late, is_blocked, "a round has failed");
+        tracing::debug!(
+            is_late,
+            is_blocked,
+            batch_count = round.bundle.batches.len(),
+            share_count = round.shares.get_share_count(),
+            objection_count = round.iter_objections().count(),
+            "a round has failed"
+        );
         let mut omitted = round.proven_payers.clone();
         // A batch that another aggregator has certified says nothing against its payer.
         let is_pending = |payer: &AccountId| {
@@ -397,31 +423,19 @@ impl Aggregator {
             self.suspects.is_excluded(payer, step.now_ms())
                 || chain.has_conflicting_headers(step, payer)
         };
-        let batches = self.queue.take_batches(step, chain, is_excluded);
+        let open_rounds = self.rounds.iter().filter(|round| round.deadline_ms.is_some());
+        let open_batches = open_rounds.map(|round| &round.bundle.batches);
+        let light_count: usize =
+            open_batches.filter(|it| it[0].header().payer.is_light()).map(Vec::len).sum();
+        let max_light_count = MAX_OPEN_LIGHT_COUNT.saturating_sub(light_count);
+        let max_light_count = max_light_count.min(MAX_OPEN_LIGHT_COUNT / 2);
+        let batches = self.queue.take_batches(step, chain, max_light_count, is_excluded);
         let payer_count = iter_chains(&batches).count();
         self.ticker.finish_tick(step, pacemaker, payer_count);
         if payer_count > 0 && ranking.is_likely_primary(step, step.member) {
-            self.delegation.update_collectors(step, &ranking.topology);
+            self.delegation.prepare_bundle(step, &ranking.topology);
         }
         batches
-    }
-
-    fn take_solo_batches(
-        &mut self,
-        step: &mut Step,
-        chain: &Chain,
-        pacemaker: &Pacemaker,
-    ) -> Vec<Arc<Batch>> {
-        while !self.solo_chains.is_empty() && step.poll_deadline(self.next_solo_bundle_ms) {
-            let mut batches = self.solo_chains.remove(0);
-            batches.retain(|batch| !step.is_applied(batch));
-            batches.truncate(validate_chain(step, chain, &batches).valid_count);
-            if !batches.is_empty() {
-                self.next_solo_bundle_ms = step.schedule(pacemaker.get_timeout_ms() / 2);
-                return batches;
-            }
-        }
-        Vec::new()
     }
 
     fn start_round(
@@ -432,7 +446,8 @@ impl Aggregator {
         origin: Option<Origin>,
     ) {
         let deadline_ms = step.schedule(pacemaker.get_timeout_ms());
-        let mut round = BundleRound::new(step, bundle, origin, deadline_ms);
+        let mut round =
+            BundleRound::new(step, bundle, origin, deadline_ms, &self.certified_indexes);
         self.delegation.start_round(round.root);
         // A repeated bundle keeps the shares that it has.
         if let Some(earlier) = self.rounds.iter_mut().find(|earlier| earlier.root == round.root) {

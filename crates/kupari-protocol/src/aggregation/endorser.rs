@@ -57,13 +57,15 @@ pub(crate) struct Endorser {
     bundles: Vec<HeldBundle>,
     /// Oldest first.
     reductions: Vec<Reduction>,
-    /// By aggregator: when its next bundle may be examined.
-    next_turn_ms: Vec<u64>,
+    /// By aggregator: when its next bundle of members, and its next one of light accounts, may be examined.
+    next_turn_ms: Vec<[u64; 2]>,
     /// The same, shared by all aggregators that the ranking does not expect.
     next_unexpected_turn_ms: u64,
     /// The bytes that are examined for such aggregators.
     unexpected_bytes: FairShare,
     received_counts: Usage,
+    /// The bundles of such aggregators that were ready at the latest selection.
+    unexpected_ready_count: usize,
 }
 
 impl Endorser {
@@ -71,11 +73,18 @@ impl Endorser {
         Self {
             bundles: Vec::new(),
             reductions: Vec::new(),
-            next_turn_ms: vec![0; member_count],
+            next_turn_ms: vec![[0; 2]; member_count],
             next_unexpected_turn_ms: 0,
             unexpected_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             received_counts: Usage::new(member_count),
+            unexpected_ready_count: 0,
         }
+    }
+
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.next_turn_ms.resize(account_count, [0; 2]);
+        self.unexpected_bytes.add_accounts(account_count);
+        self.received_counts.add_accounts(account_count);
     }
 
     pub fn handle_bundle(
@@ -89,7 +98,7 @@ impl Endorser {
         let batches = &bundle.batches;
         let byte_count = bundle.estimate_size();
         if !are_ordered_chains(&step.membership, batches) {
-            return Err(InvalidData("bundle is not in order of payer and index"));
+            return Err(InvalidData::UNORDERED_BUNDLE);
         }
         if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
             return Err(InvalidData("bundle is empty or too large"));
@@ -240,6 +249,11 @@ impl Endorser {
         }))
     }
 
+    /// Returns whether several bundles of unexpected aggregators wait for their common pace.
+    pub fn has_unexpected_backlog(&self) -> bool {
+        self.unexpected_ready_count > MAX_UNEXPECTED_BUNDLE_COUNT
+    }
+
     /// Examines at most one bundle.
     ///
     /// Flooding cannot crowd out real work: each aggregator is paced, all unexpected ones together
@@ -267,20 +281,22 @@ impl Endorser {
             return;
         }
         let mut best = None;
+        self.unexpected_ready_count = 0;
         for (index, held) in self.bundles.iter_mut().enumerate() {
-            let (aggregator, turn_ms) =
-                (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
+            let aggregator = held.aggregator;
+            let turn_ms = self.next_turn_ms[aggregator.index()][usize::from(held.is_light())];
             let turn_ms = if held.is_first_reduction { 0 } else { turn_ms };
             if !held.poll_ready(step, chain, ranking) || !step.poll_deadline(turn_ms) {
                 continue;
             }
             let is_expected = ranking.is_expected(step, aggregator);
+            self.unexpected_ready_count += usize::from(!is_expected);
             let allowance_ms =
                 self.unexpected_bytes.get_ready_ms(aggregator, held.byte_count as u64);
             if is_expected || step.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms)) {
                 let aging_ms =
                     AGING_MS_PER_BATCH * self.received_counts.get_units(now_ms, aggregator).max(1);
-                let priority = held.count_new_batches(step)
+                let priority = held.get_base_priority(step)
                     + (now_ms - held.received_ms.max(turn_ms)) / aging_ms;
                 best = best.max(Some((is_expected, priority, index)));
             }
@@ -291,6 +307,7 @@ impl Endorser {
             && held.aggregator != step.member
             && !chain.preverifier.poll_signatures(step, &held.bundle.batches)
         {
+            held.has_verification_task = true;
             return;
         }
         step.wake_at(0);
@@ -301,7 +318,7 @@ impl Endorser {
             step.ban(held.aggregator, reason);
         }
         let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;
-        self.next_turn_ms[held.aggregator.index()] =
+        self.next_turn_ms[held.aggregator.index()][usize::from(held.is_light())] =
             if held.aggregator == ranking.select_aggregator(step) {
                 now_ms + pacemaker.get_idle_interval_ms() / 4
             } else if is_expected && !ranking.is_likely_primary(step, held.aggregator) {
@@ -311,7 +328,11 @@ impl Endorser {
                 next_turn_ms
             };
         if !is_expected {
-            self.next_unexpected_turn_ms = next_turn_ms;
+            // While many payers are served, a flood gets no more examinations than they do.
+            self.next_unexpected_turn_ms = match now_ms < pacemaker.get_busy_until_ms() {
+                true => now_ms + pacemaker.get_interval_ms(),
+                false => next_turn_ms,
+            };
             self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
     }

@@ -9,6 +9,8 @@ use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
 use crate::chain::Chain;
+use crate::chain::pacemaker::BUSY_PAYER_COUNT;
+use crate::chain::pacemaker::wave::Wave;
 use crate::chain::verified::verify_certificate;
 use crate::message::Bundle;
 use crate::step::Step;
@@ -48,7 +50,10 @@ impl Aggregation {
     ) -> Result<Option<AggregationEvent>, InvalidData> {
         match message {
             AggregationMessage::Submit(batch) => {
-                self.aggregator.handle_submit(step, chain, from, batch)?
+                // Otherwise a payer could have each member send a bundle, which costs all of them.
+                let is_accepted =
+                    from == step.member || self.ranking.is_expected(step, step.member);
+                self.aggregator.handle_submit(step, chain, from, batch, is_accepted)?
             }
             AggregationMessage::Bundle(bundle) => {
                 self.endorser.handle_bundle(step, &self.pacemaker, from, bundle, step.now_ms())?;
@@ -86,12 +91,15 @@ impl Aggregation {
                 let is_new = relay.handle_relayed_notice(step, pacemaker, ranking, from, &signed);
                 return Ok(is_new.then_some(AggregationEvent::Announced(signed.aggregator)));
             }
-            AggregationMessage::Congested => self.congestion.handle_signal(step.now_ms(), from),
+            AggregationMessage::Congested => {
+                self.congestion.handle_signal(step, &self.ranking.topology, from)
+            }
             AggregationMessage::Echo(nonce) => {
                 step.send(from, AggregationMessage::EchoReply(nonce))
             }
             AggregationMessage::EchoReply(nonce) => {
                 self.relay.burst_meter.handle_reply(step.now_ms(), from, nonce);
+                self.congestion.handle_echo_reply(step.now_ms(), from, nonce);
             }
             AggregationMessage::MissingShards { digest, mask } => {
                 self.relay.handle_missing_shards(step.now_ms(), from, &digest, mask);
@@ -145,7 +153,12 @@ impl Aggregation {
                     return Ok(outcome.map(AggregationEvent::Certified));
                 }
             }
-            AggregationMessage::Resign => self.ranking.mark_resigned(step, from),
+            AggregationMessage::Resign { until_turn } => {
+                self.ranking.mark_resigned(step, from, until_turn)
+            }
+            AggregationMessage::Busy { idle_percent } => {
+                self.ranking.topology.busy_reports.handle_report(step.now_ms(), from, idle_percent)
+            }
             AggregationMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
             }
@@ -216,7 +229,8 @@ impl Aggregation {
             outcome = self.apply_certificate(step, chain, aggregator, certificate)?;
         }
         if find_certified(&self.certified_roots) == Some(true) {
-            self.ranking.align_turn(step, time_ms);
+            let cycle_ms = self.pacemaker.get_wave(step.now_ms()).map_or(0, Wave::get_cycle_ms);
+            self.ranking.align_turn(step, time_ms, cycle_ms);
         }
         Ok(outcome)
     }
@@ -233,7 +247,7 @@ impl Aggregation {
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
         self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
-        self.ranking.handle_certificate(step, aggregator);
+        self.ranking.handle_certificate(step, aggregator, &certified.new_payers);
         let (payer_count, round_ms) =
             (certified.new_payers.len(), step.now_ms() - certified.received_ms);
         // Byzantine members can keep certifying their own batches through another aggregator. Their short
@@ -242,23 +256,26 @@ impl Aggregation {
             || payer_count > step.membership.committee.fault_tolerance();
         let is_selected = aggregator == self.ranking.select_aggregator(step);
         tracing::trace!(aggregator = aggregator.0, payer_count, round_ms, "applied a certificate");
-        if is_selected || has_honest_payer {
+        let is_own = aggregator == step.member;
+        let is_substituting = is_own && payer_count >= BUSY_PAYER_COUNT;
+        if is_selected || has_honest_payer || is_substituting {
             step.stage_times.add_time("round", round_ms);
+            if !is_own {
+                self.pacemaker.handle_bundle(&certified.bundle);
+            }
             self.pacemaker.handle_round(aggregator, round_ms);
             let transit_ms = self.ranking.topology.get_base_round_trip_ms(aggregator) / 2;
             self.pacemaker.handle_tick(certified.received_ms.saturating_sub(transit_ms.into()));
-            if aggregator == step.member && is_selected && self.pacemaker.is_outpaced(step.now_ms())
+            if is_own && self.ranking.may_resign(step) && self.pacemaker.is_outpaced(step.now_ms())
             {
-                step.broadcast(AggregationMessage::Resign);
+                self.ranking.resign_turn(step);
             }
             self.pacemaker.handle_certificate(
                 step.now_ms(),
                 payer_count,
-                is_selected
-                    || aggregator == step.member
-                    || payer_count > step.membership.committee.fault_tolerance(),
+                is_selected || is_own || payer_count > step.membership.committee.fault_tolerance(),
             );
-            self.relay.note_signers(&certificate.signers);
+            self.relay.note_signers(step, aggregator, &certificate.signers);
         }
         let sets_turn =
             is_selected || has_honest_payer && self.ranking.is_likely_primary(step, aggregator);

@@ -47,6 +47,10 @@ impl LockCompleter {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.timers.resize(account_count, LockTimer::default());
+    }
+
     pub fn advance(&mut self, step: &mut Step, ranking: &Ranking, aggregator: &mut Aggregator) {
         if !step.poll_deadline(self.next_scan_ms) {
             return;
@@ -72,22 +76,26 @@ impl LockCompleter {
                 && light_attempt_count < MAX_LIGHT_ATTEMPTS_PER_SCAN
             {
                 light_attempt_count += usize::from(payer.is_light());
-                let rank = timer.attempt_count % SELF_ATTEMPT_PERIOD;
-                let ranked = ranking.iter_usable(step).nth(rank as usize);
+                // A member that pays nothing does not learn that the first ones in the ranking are silent.
+                let other = match timer.attempt_count % SELF_ATTEMPT_PERIOD {
+                    0 => Some(ranking.select_aggregator(step)),
+                    phase if phase + 1 == SELF_ATTEMPT_PERIOD => None,
+                    _ => Some(ranking.get_slot_owner(step, ranking.get_time_ms(step))),
+                };
                 let mut locks = step.state().get_locked_chain(payer).batches.clone();
                 // A conflict higher in the chain must not keep the first lock uncertified.
                 if timer.attempt_count % FIRST_LOCK_PERIOD == FIRST_LOCK_PERIOD - 1 {
                     locks.truncate(1);
                 }
-                match ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD) {
-                    Some(ranked) => locks
+                match other {
+                    Some(other) => locks
                         .into_iter()
-                        .for_each(|lock| step.send(ranked, AggregationMessage::Submit(lock))),
+                        .for_each(|lock| step.send(other, AggregationMessage::Submit(lock))),
                     // Solo rounds are few, and members need them.
                     None if payer.is_light() => locks
                         .into_iter()
                         .for_each(|lock| step.send(step.member, AggregationMessage::Submit(lock))),
-                    None => aggregator.request_solo_round(step, locks),
+                    None => aggregator.solo_rounds.request_round(step, locks),
                 }
                 let exponent = (timer.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
                 timer.due_ms = step.now_ms() + (delay_ms << exponent);

@@ -85,7 +85,7 @@ define_tagged_enum! {
         } = 23,
         /// Answers a `LinkReport`.
         LinkReportAck(u64) = 24,
-        /// Follows a relay's task, and asks for an `EchoReply` with this value.
+        /// Follows a relay's task or probes a link, and asks for an `EchoReply` with this value.
         Echo(u64) = 80,
         /// Answers an `Echo`.
         EchoReply(u64) = 81,
@@ -106,7 +106,7 @@ define_tagged_enum! {
         } = 84,
         /// Asks an aggregator for the `BundleNotice` with this root, and for its next ones.
         FetchNotice(Digest) = 85,
-        /// Says that shards reach the sender late.
+        /// Says that packets queue on the sender's link.
         Congested = 86,
         /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
         Defer {
@@ -141,10 +141,18 @@ define_tagged_enum! {
             /// As in `Certificate`.
             time_ms: u64,
         } = 53,
-        /// Gives up the sender's turn, because its rounds are longer than those of the aggregators before it.
-        Resign = 54,
+        /// Gives up the sender's turn, because its rounds are slow or its machine has no CPU time to spare.
+        Resign {
+            /// The first turn that it takes again.
+            until_turn: u64,
+        } = 54,
         /// Passes a collector's shares to the collector of another group.
         PartialSum(Arc<PartialSum>) = 55,
+        /// Asks an aggregator to prefer other relays and collectors.
+        Busy {
+            /// The percentage of the sender's recent CPU time that was idle.
+            idle_percent: u8,
+        } = 104,
     }
 }
 
@@ -165,7 +173,8 @@ impl MessageLimits for AggregationMessage {
             }
             Self::Collectors(_) => ("collectors", Control, ROUND_LIFETIME_MS),
             Self::PartialSum(_) => ("partial_sum", Control, ROUND_LIFETIME_MS),
-            Self::Resign => ("resign", Control, LIFETIME_MS),
+            Self::Busy { .. } => ("busy", Control, ROUND_LIFETIME_MS),
+            Self::Resign { .. } => ("resign", Control, LIFETIME_MS),
             Self::Queued { .. } => ("queued", Control, ROUND_LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
@@ -220,8 +229,10 @@ impl MessageLimits for AggregationMessage {
             // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
             Self::PartialSum(_) => (0, Paced),
             Self::Congested | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
+            // Each replaces the previous one, and relieves only the sender.
+            Self::Busy { .. } => (0, Linear),
             // Affects only what the sender gets.
-            Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign => (0, Linear),
+            Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign { .. } => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

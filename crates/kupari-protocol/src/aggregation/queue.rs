@@ -4,6 +4,7 @@
 //! uncertified ancestor that this aggregator has not sent, even one that it only knows as its own lock. A parent
 //! that another aggregator has locked at some members then never blocks the bundle.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -60,6 +61,8 @@ pub(crate) struct SubmissionQueue {
     light_bytes: FairShare,
     /// By member, the light payers that it has added to `chains`, as counted at the latest bundle and since.
     light_payer_counts: Vec<usize>,
+    /// Caches [`Self::is_empty`]. Each step asks that, and `chains` may have thousands of sent batches.
+    is_empty: OnceCell<bool>,
 }
 
 impl SubmissionQueue {
@@ -67,15 +70,24 @@ impl SubmissionQueue {
         let bundle_bytes = FairShare::new(BUNDLE_BYTE_LIMITS, member_count);
         let (light_bytes, light_payer_counts) =
             (FairShare::new(LIGHT_BYTE_LIMITS, member_count), vec![0; member_count]);
-        Self { chains: BTreeMap::new(), bundle_bytes, light_bytes, light_payer_counts }
+        let is_empty = OnceCell::new();
+        Self { chains: BTreeMap::new(), bundle_bytes, light_bytes, light_payer_counts, is_empty }
+    }
+
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.bundle_bytes.add_accounts(account_count);
+        self.light_bytes.add_accounts(account_count);
+        self.light_payer_counts.resize(account_count, 0);
     }
 
     /// Returns whether no batch waits for a bundle.
     pub fn is_empty(&self) -> bool {
-        self.chains.values().flat_map(BTreeMap::values).all(|queued| queued.is_sent)
+        let mut submissions = self.chains.values().flat_map(BTreeMap::values);
+        *self.is_empty.get_or_init(|| submissions.all(|queued| queued.is_sent))
     }
 
     pub fn remove_chain(&mut self, payer: AccountId) {
+        self.is_empty.take();
         self.chains.remove(&payer);
     }
 
@@ -109,6 +121,7 @@ impl SubmissionQueue {
         if self.contains(&batch) || payer.is_light() && !self.admit_light_batch(from, &batch) {
             return false;
         }
+        self.is_empty.take();
         let submissions = self.chains.entry(payer).or_default();
         submissions.retain(|_, queued| !step.is_applied(&queued.batch));
         if let Some(queued) = submissions.get(&index)
@@ -133,7 +146,9 @@ impl SubmissionQueue {
         {
             submissions.pop_last();
         }
-        submissions.contains_key(&index)
+        let is_queued = submissions.contains_key(&index);
+        self.is_empty = if is_queued { false.into() } else { OnceCell::new() };
+        is_queued
     }
 
     /// Returns whether the queue has room for `batch` of a light account, which `from` has forwarded.
@@ -149,13 +164,18 @@ impl SubmissionQueue {
 
     /// Takes the endorsable batches of the payers that have waited longest, as far as they fit a bundle
     /// and their payers' allowances. Members go first, and light accounts use that of the member that forwarded them.
+    /// At most `max_light_count` of the batches are theirs.
     pub fn take_batches(
         &mut self,
         step: &Step,
         chain: &Chain,
+        mut max_light_count: usize,
         is_excluded: impl Fn(AccountId) -> bool,
     ) -> Vec<Arc<Batch>> {
-        let mut ready = self.list_ready_chains(step, chain, is_excluded);
+        self.is_empty.take();
+        let is_omitted =
+            |payer: AccountId| payer.is_light() && max_light_count == 0 || is_excluded(payer);
+        let mut ready = self.list_ready_chains(step, chain, is_omitted);
         ready.sort_by_key(|ready| (ready.batches[0].header().payer.is_light(), ready.received_ms));
         let (mut taken, mut byte_count) = (Vec::new(), 0);
         for ReadyChain { batches, from, .. } in ready {
@@ -166,12 +186,14 @@ impl SubmissionQueue {
                     false => (&mut self.bundle_bytes, payer),
                 };
                 if taken.len() == MAX_BUNDLE_BATCHES
+                    || payer.is_light() && max_light_count == 0
                     || byte_count + batch_bytes > MAX_BUNDLE_BYTES
                     || !allowances.try_acquire(step.now_ms(), owner, batch_bytes as u64)
                 {
                     break;
                 }
                 byte_count += batch_bytes;
+                max_light_count -= usize::from(payer.is_light());
                 taken.push(batch);
             }
         }
@@ -223,6 +245,7 @@ impl SubmissionQueue {
 
     /// Makes the sent `batches` wait for a bundle again.
     pub fn requeue_batches(&mut self, batches: &[Arc<Batch>]) {
+        self.is_empty.take();
         for batch in batches {
             if let Some(sent) = self.find_sent(batch) {
                 sent.is_sent = false;

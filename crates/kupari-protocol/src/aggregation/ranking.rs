@@ -16,24 +16,51 @@
 //! - Every other penalty ends with the turn, except that of an aggregator that was late while the network
 //!   worked. It may be the first choice for several turns, and would cost every payer a timeout in each.
 //!
+//! # Why bad aggregators in a row cost one timeout
+//!
+//! A payer that has left the turn's primary follows the [active] aggregator with the most payers, and
+//! takes the next one in the ranking only if there is none. So the first slot owner that certifies late batches
+//! becomes the **substitute** for the rest of the turn, and is the first choice if the next primary fails too.
+//! A resignation does not bring the payer back to the ranking, because the successor may be an accomplice.
+//!
+//! A bad aggregator can be active too, by serving some payers or its accomplices. So with each recent
+//! [failure](Failure), a payer follows fewer of those that have not certified its own batches.
+//!
 //! # Backup slots
 //!
 //! The ledger's clock is divided into slots, each with a pseudorandom owner. A payer with a late batch
 //! submits it to the owner of every slot, so all late payers share one bundle per slot. A longer slot
 //! has the owner of its first [`MIN_SLOT_MS`], so members need not agree on the length.
 
-use kupari_types::{AccountId, Digest, Domain, Membership};
+mod active;
 
+use std::collections::VecDeque;
+
+use kupari_types::{AccountId, AccountSet, Digest, Domain, Membership};
+
+use self::active::ActiveAggregators;
 use crate::aggregation::topology::Topology;
-use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS};
+use crate::chain::pacemaker::{MAX_SLOT_MS, MIN_SLOT_MS, TICKING_PAYER_COUNT};
+use crate::message::AggregationMessage;
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
 const MAX_RETURN_COUNT: u32 = 2;
-/// A member that resigns may be standing in for the few before it.
-const RESIGNED_TURN_COUNT: u64 = 4;
+/// After this many recent failures, a payer follows only aggregators that have certified its batches.
+const MAX_FAILURE_COUNT: usize = 4;
+/// After this many recent failures of a censoring primary, the same holds for a return.
+const MAX_CENSOR_COUNT: usize = 2;
+const FAILURE_LIFETIME_MS: u64 = 20_000;
+/// A member that resigns may be standing in for up to this many before it.
+const MAX_RESIGNED_TURN_COUNT: u64 = 16;
+/// A member declines its turn only behind at most this many others that take turns.
+const MAX_DECLINING_POSITION: usize = 2;
+/// Payers skip at most this many members that have resigned. Accomplices could otherwise pass them along.
+const MAX_RESIGNATION_COUNT: usize = 5;
+/// Collectors' clocks differ and certificates overtake each other, by less than this.
+const MAX_TIME_REORDERING_MS: u64 = 300;
 /// The owners of this many earlier and later slots are expected, because bundles take time and clocks differ.
 const EXPECTED_SLOT_COUNTS: [u64; 2] = [6, 2];
 
@@ -44,6 +71,8 @@ struct Penalty {
     /// It failed to get this member's batch certified in time, which counts before this turn.
     late_until_turn: u64,
     return_count: u32,
+    /// The payer does not return to it before this time.
+    return_ms: u64,
     /// It has given up its turns before this one.
     resigned_until_turn: u64,
 }
@@ -52,6 +81,18 @@ impl Penalty {
     fn is_late(&self) -> bool {
         self.turn < self.late_until_turn
     }
+
+    fn has_resigned(&self) -> bool {
+        self.turn < self.resigned_until_turn
+    }
+}
+
+/// A late substitute, or a censor.
+struct Failure {
+    time_ms: u64,
+    censor: Option<AccountId>,
+    /// A payer whose own submissions are lost takes its substitutes for censors too.
+    is_primary: bool,
 }
 
 pub(crate) struct Ranking {
@@ -59,11 +100,16 @@ pub(crate) struct Ranking {
     order: Vec<AccountId>,
     /// By member.
     penalties: Vec<Penalty>,
+    active: ActiveAggregators,
+    /// Latest first.
+    failures: VecDeque<Failure>,
     clock: LedgerClock,
     /// What the member adds to its Unix time to agree with the latest aggregator.
     clock_offset_ms: i64,
     /// The time in the latest certificate.
     aligned_ms: u64,
+    /// How much longer than otherwise it counts, because the network runs in long waves.
+    cycle_ms: u64,
 }
 
 /// Returns the members in the order of their turns as aggregator. No member can choose this
@@ -83,10 +129,19 @@ impl Ranking {
             topology: Topology::new(membership.registry.account_count()),
             penalties: vec![Penalty::default(); membership.registry.account_count()],
             order,
+            active: ActiveAggregators::default(),
+            failures: VecDeque::new(),
             clock: LedgerClock::new(membership),
             clock_offset_ms: 0,
             aligned_ms: 0,
+            cycle_ms: 0,
         }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.order = rank_aggregators(membership);
+        self.topology.add_accounts(membership.registry.account_count());
+        self.penalties.resize(membership.registry.account_count(), Penalty::default());
     }
 
     pub fn set_clock(&mut self, clock: LedgerClock) {
@@ -96,7 +151,11 @@ impl Ranking {
     /// Returns the time that this member puts in its certificates.
     pub fn get_time_ms(&self, step: &Step) -> u64 {
         let unix_ms = step.now.unix_ms.saturating_add_signed(self.clock_offset_ms);
-        self.clock.clamp_time(step.now_ms(), unix_ms)
+        self.clamp_time(step, unix_ms)
+    }
+
+    fn clamp_time(&self, step: &Step, unix_ms: u64) -> u64 {
+        self.clock.clamp_time(step.now_ms(), unix_ms, step.clock.get_interval(step.now).earliest_ms)
     }
 
     /// While certificates arrive, the turn changes only with one of them. All payers then move on
@@ -107,17 +166,22 @@ impl Ranking {
     }
 
     fn is_aligned(&self, step: &Step) -> bool {
-        self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms / 10
+        self.get_time_ms(step).abs_diff(self.aligned_ms)
+            <= step.tuning.rotation_ms / 10 + self.cycle_ms
     }
 
     /// Adopts an aggregator's time, as far as the ledger's clock allows. A Byzantine member can lengthen its
-    /// turn by 1.5 s, or by one block interval at a member that has seen only one block.
-    pub fn align_turn(&mut self, step: &Step, time_ms: u64) {
-        self.aligned_ms = time_ms;
+    /// turn by 1.5 s, or by one block interval at a member that has seen only one block, and by `cycle_ms`.
+    pub fn align_turn(&mut self, step: &Step, time_ms: u64, cycle_ms: u64) {
+        self.cycle_ms = cycle_ms;
+        // Otherwise the turn could go back, and two aggregators would both send bundles meanwhile.
+        if !(time_ms..=time_ms.saturating_add(MAX_TIME_REORDERING_MS)).contains(&self.aligned_ms) {
+            self.aligned_ms = time_ms;
+        }
         // A slightly earlier time is the certificate's transit, and adopting it would add up.
         let is_adopted = time_ms > self.get_time_ms(step) || !self.is_aligned(step);
         if is_adopted && self.clock.is_set() {
-            let time_ms = self.clock.clamp_time(step.now_ms(), time_ms);
+            let time_ms = self.clamp_time(step, time_ms);
             self.clock_offset_ms = time_ms.wrapping_sub(step.now.unix_ms) as i64;
         }
     }
@@ -130,9 +194,11 @@ impl Ranking {
     fn iter_reachable_from(&self, step: &Step, position: u64) -> impl Iterator<Item = AccountId> {
         let (earlier, later) = self.order.split_at((position % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
-        members.filter(|&member| {
-            step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
-        })
+        members.filter(|&member| self.is_available(step, member))
+    }
+
+    fn is_available(&self, step: &Step, member: AccountId) -> bool {
+        step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
     }
 
     /// Returns the owner of the backup slot that starts at `start_ms` on the ledger's clock.
@@ -147,13 +213,74 @@ impl Ranking {
     pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = AccountId> {
         self.iter_reachable(step, 0).filter(|&member| {
             let penalty = self.get_penalty(step, member);
-            penalty.resigned_until_turn <= penalty.turn
-                && (member == step.member || !penalty.is_late())
+            !penalty.has_resigned() && (member == step.member || !penalty.is_late())
         })
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
-        self.iter_usable(step).next().unwrap_or(step.member)
+        for (position, member) in self.iter_reachable(step, 0).enumerate() {
+            let penalty = self.get_penalty(step, member);
+            if penalty.is_late() && member != step.member {
+                let selected = self.find_substitute(step).or_else(|| self.find_fallback(step));
+                return selected.unwrap_or(step.member);
+            } else if !penalty.has_resigned() || position == MAX_RESIGNATION_COUNT {
+                return member;
+            }
+        }
+        step.member
+    }
+
+    /// Returns whether `member` is the aggregator of the payers for which none has been late.
+    fn is_primary(&self, step: &Step, member: AccountId) -> bool {
+        self.iter_candidates(step).next() == Some(member)
+    }
+
+    fn iter_candidates(&self, step: &Step) -> impl Iterator<Item = AccountId> {
+        let is_candidate = |&(position, member): &(usize, AccountId)| {
+            position >= MAX_RESIGNATION_COUNT || !self.get_penalty(step, member).has_resigned()
+        };
+        self.iter_reachable(step, 0).enumerate().filter(is_candidate).map(|(_, member)| member)
+    }
+
+    fn find_substitute(&self, step: &Step) -> Option<AccountId> {
+        let failure_count = self.iter_failures(step).count();
+        // Members that are high in the ranking get payers without having earned them.
+        let is_trusted = |member| {
+            failure_count == 0
+                || failure_count < MAX_FAILURE_COUNT && !self.is_ranked_high(step, member)
+        };
+        let active = self.active.iter(step.now_ms());
+        active.filter(|it| it.has_own_batch || is_trusted(it.member)).map(|it| it.member).find(
+            |&it| {
+                let penalty = self.get_penalty(step, it);
+                self.is_available(step, it) && !penalty.has_resigned() && !penalty.is_late()
+            },
+        )
+    }
+
+    /// Returns the next one in the ranking. Only the first few accept batches, so those are tried again.
+    /// Returns `None` once every member that takes turns has been late.
+    fn find_fallback(&self, step: &Step) -> Option<AccountId> {
+        self.iter_usable(step).next()?;
+        self.iter_candidates(step).take(EXPECTED_COUNT - 1).min_by_key(|&member| {
+            let penalty = self.get_penalty(step, member);
+            (penalty.is_late() && member != step.member).then_some(penalty.return_ms)
+        })
+    }
+
+    fn iter_failures(&self, step: &Step) -> impl Iterator<Item = &Failure> {
+        self.failures.iter().take_while(|it| step.now_ms() < it.time_ms + FAILURE_LIFETIME_MS)
+    }
+
+    /// Returns whether `member` has certified nothing lately, while most payers have needed a substitute.
+    pub fn is_on_probation(&self, step: &Step, member: AccountId) -> bool {
+        let busiest = self.active.iter(step.now_ms()).next();
+        !self.active.contains(step.now_ms(), member)
+            && busiest.is_some_and(|busiest| !self.is_ranked_high(step, busiest.member))
+    }
+
+    fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
+        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
     }
 
     /// Returns whether honest payers are likely to be using `member`, as their primary or for a slot.
@@ -162,7 +289,8 @@ impl Ranking {
     }
 
     pub fn is_likely_primary(&self, step: &Step, member: AccountId) -> bool {
-        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
+        self.is_ranked_high(step, member)
+            || self.active.contains(step.now_ms(), member)
             || member == self.select_aggregator(step)
     }
 
@@ -192,26 +320,97 @@ impl Ranking {
         &mut self.penalties[member.index()]
     }
 
-    pub fn mark_late(&mut self, step: &Step, member: AccountId) {
-        tracing::debug!(aggregator = member.0, "an aggregator is late");
+    /// Skips `member` until it certifies a bundle. A censor keeps doing that, and would get the payments that
+    /// have queued behind the late batch. So it is skipped for at least `censorship_ms`, which is 0 for any other.
+    pub fn mark_late(&mut self, step: &Step, member: AccountId, censorship_ms: u64) {
+        tracing::debug!(aggregator = member.0, censorship_ms, "an aggregator is late");
+        let (time_ms, is_primary) = (step.now_ms(), self.is_primary(step, member));
+        if censorship_ms > 0 || !is_primary && self.active.contains(time_ms, member) {
+            self.failures.truncate(MAX_FAILURE_COUNT - 1);
+            self.failures.push_front(Failure {
+                time_ms,
+                censor: (censorship_ms > 0).then_some(member),
+                is_primary,
+            });
+        }
+        self.active.mark_late(member);
         // In an outage every aggregator is late.
         let has_recent_certificate =
             self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms;
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
         let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
+        penalty.return_ms = time_ms + censorship_ms;
     }
 
-    /// Skips `member` until its own turn is over.
-    pub fn mark_resigned(&mut self, step: &Step, member: AccountId) {
+    /// Iterates over the members whose turns precede this member's, from the current turn on.
+    fn iter_predecessors(&self, step: &Step) -> impl Iterator<Item = AccountId> {
+        let position = (self.get_turn(step) % self.order.len() as u64) as usize;
+        let members = self.order[position..].iter().chain(&self.order[..position]);
+        members.copied().take_while(|&member| member != step.member)
+    }
+
+    /// Gives up this member's turn, and those in which it would stand in for others.
+    pub fn resign_turn(&self, step: &mut Step) {
+        let turn_count =
+            (self.iter_predecessors(step).count() as u64 + 1).min(MAX_RESIGNED_TURN_COUNT);
+        let until_turn = self.get_turn(step) + turn_count;
+        step.broadcast(AggregationMessage::Resign { until_turn });
+    }
+
+    /// Skips `member` before `until_turn`. All members agree on that turn, whenever they learn of it.
+    pub fn mark_resigned(&mut self, step: &Step, member: AccountId, until_turn: u64) {
         let penalty = self.update_penalty(step, member);
-        penalty.resigned_until_turn = penalty.turn + RESIGNED_TURN_COUNT;
+        penalty.resigned_until_turn = until_turn.min(penalty.turn + MAX_RESIGNED_TURN_COUNT + 1);
     }
 
-    /// Takes a certificate of `aggregator` as evidence that other payers are using it.
-    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId) {
+    /// Returns the turn at which this member's resignation ends, if it has resigned.
+    pub fn find_own_resignation(&self, step: &Step) -> Option<u64> {
+        let penalty = self.get_penalty(step, step.member);
+        penalty.has_resigned().then_some(penalty.resigned_until_turn)
+    }
+
+    /// Returns whether this member is the next aggregator, or may become one as soon as it reports good links again.
+    /// If the members before it have declined too, every machine may be as busy.
+    pub fn may_decline_turn(&self, step: &Step) -> bool {
+        let earlier =
+            self.iter_predecessors(step).filter(|&member| self.is_available(step, member));
+        let earlier = Vec::from_iter(earlier.take(MAX_DECLINING_POSITION + 1));
+        let usable_count = self.iter_usable(step).take_while(|it| earlier.contains(it)).count();
+        earlier.len() <= MAX_DECLINING_POSITION
+            && self.find_own_resignation(step).is_none()
+            && (usable_count == 1 || usable_count == 0 && !self.topology.takes_turns(step.member))
+    }
+
+    /// Returns whether this member may resign for slow rounds. After several others have, the cause is a slow quorum,
+    /// and each change adds to it. The payers of a substitute have no other working aggregator.
+    pub fn may_resign(&self, step: &Step) -> bool {
+        let mut early = self.iter_reachable(step, 0).take(MAX_DECLINING_POSITION + 1);
+        self.is_primary(step, step.member) && early.any(|it| it == step.member)
+    }
+
+    /// Takes a certificate of `aggregator` for new batches of `payers` as evidence that they are using it.
+    pub fn handle_certificate(&mut self, step: &Step, aggregator: AccountId, payers: &AccountSet) {
+        let has_own_batch = payers.contains(step.member);
+        if step.membership.committee.contains(aggregator)
+            && (has_own_batch && aggregator != step.member
+                || payers.len() >= TICKING_PAYER_COUNT
+                || self.is_expected(step, aggregator))
+        {
+            self.active.add_certificate(step.now_ms(), aggregator, payers.len(), has_own_batch);
+        }
+        if !self.get_penalty(step, aggregator).is_late() {
+            return;
+        }
+        let is_distrusted = match self.is_primary(step, aggregator) {
+            true => self.iter_failures(step).filter(|it| it.is_primary).count() >= MAX_CENSOR_COUNT,
+            false => self.iter_failures(step).any(|it| it.censor == Some(aggregator)),
+        };
         let penalty = self.update_penalty(step, aggregator);
-        if penalty.is_late() && penalty.return_count < MAX_RETURN_COUNT {
+        if penalty.return_count < MAX_RETURN_COUNT
+            && step.now_ms() >= penalty.return_ms
+            && (has_own_batch || !is_distrusted)
+        {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
         }
@@ -225,6 +424,52 @@ mod tests {
     use super::*;
 
     #[test]
+    fn reordered_certificate_does_not_return_the_turn() {
+        let network = TestNetwork::new(7, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let start_ms = 100 * step.tuning.rotation_ms;
+        step.now.unix_ms = start_ms;
+        let times_ms = [start_ms - 90, start_ms + 10, start_ms - 20, start_ms - 500];
+        let turns = times_ms.map(|time_ms| {
+            ranking.align_turn(&step, time_ms, 0);
+            ranking.get_turn(&step)
+        });
+        assert_eq!(turns, [99, 100, 100, 99]);
+    }
+
+    #[test]
+    fn resignation_ends_at_its_turn_however_late_it_arrives() {
+        let network = TestNetwork::new(7, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        step.now.unix_ms = 100 * step.tuning.rotation_ms;
+        for (until_turn, expected) in [(100, None), (101, Some(101)), (u64::MAX, Some(117))] {
+            ranking.mark_resigned(&step, step.member, until_turn);
+            assert_eq!(ranking.find_own_resignation(&step), expected);
+        }
+    }
+
+    #[test]
+    fn member_declines_through_its_own_turn_however_many_it_would_stand_in_for() {
+        let network = TestNetwork::new(13, 0);
+        let (mut step, ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let position = ranking.order.iter().position(|&it| it == step.member).unwrap();
+        let turn = 130 + position as u64 - 6;
+        step.now.unix_ms = turn * step.tuning.rotation_ms;
+        let predecessors = Vec::from_iter(ranking.iter_predecessors(&step));
+        for (reachable_count, expected) in [(0, false), (1, true), (2, false)] {
+            predecessors[..reachable_count]
+                .iter()
+                .for_each(|&it| step.peers.set_connected(it, true));
+            assert_eq!(ranking.may_decline_turn(&step), expected, "{reachable_count}");
+        }
+        ranking.resign_turn(&mut step);
+        assert_eq!(step.loopback, [AggregationMessage::Resign { until_turn: turn + 7 }.into()]);
+    }
+
+    #[test]
     fn resignation_survives_a_turn_that_goes_back_by_one() {
         let network = TestNetwork::new(7, 0);
         let (mut step, mut ranking) =
@@ -232,10 +477,70 @@ mod tests {
         network.membership.registry.accounts().for_each(|it| step.peers.set_connected(it, true));
         step.now.unix_ms = 100 * step.tuning.rotation_ms;
         let resigned = ranking.select_aggregator(&step);
-        ranking.mark_resigned(&step, resigned);
+        ranking.mark_resigned(&step, resigned, 101);
         step.now.unix_ms -= 1;
-        ranking.handle_certificate(&step, resigned);
+        ranking.handle_certificate(&step, resigned, &AccountSet::default());
         step.now.unix_ms += 1;
         assert_ne!(ranking.select_aggregator(&step), resigned);
+    }
+
+    /// Returns the members other than that of `step` in the order of their turns, starting with the current one.
+    fn start_turn(step: &mut Step, ranking: &Ranking) -> Vec<AccountId> {
+        ranking.order.iter().for_each(|&member| step.peers.set_connected(member, true));
+        let position = ranking.order.iter().position(|&member| member == step.member).unwrap();
+        step.now.unix_ms = step.tuning.rotation_ms * (position + 1) as u64;
+        ranking.iter_reachable(step, 0).filter(|&member| member != step.member).collect()
+    }
+
+    #[test]
+    fn late_payer_stays_with_its_substitute_when_the_primary_resigns() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        ranking.mark_late(&step, members[0], 0);
+        ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
+        ranking.mark_resigned(&step, members[0], u64::MAX);
+        assert_eq!(ranking.select_aggregator(&step), members[12]);
+    }
+
+    #[test]
+    fn resignations_pass_a_turn_along_only_a_few_times() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        members.iter().for_each(|&member| ranking.mark_resigned(&step, member, u64::MAX));
+        assert_eq!(ranking.select_aggregator(&step), members[MAX_RESIGNATION_COUNT]);
+    }
+
+    #[test]
+    fn payer_without_a_substitute_retries_the_expected_aggregators() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        for &expected in members[..EXPECTED_COUNT - 1].iter().cycle().take(20) {
+            assert_eq!(ranking.select_aggregator(&step), expected);
+            ranking.mark_late(&step, expected, 0);
+            step.now.monotonic_ms += 1;
+        }
+    }
+
+    #[test]
+    fn payer_follows_one_busier_member_of_the_ranking_and_then_the_one_that_serves_it() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        let (primary, busier, serving) = (members[0], &members[1..4], members[12]);
+        ranking.handle_certificate(&step, serving, &AccountSet::from_iter([step.member]));
+        for &member in busier {
+            ranking.handle_certificate(&step, member, &members.iter().copied().collect());
+        }
+        for expected in [primary, busier[0], serving] {
+            assert_eq!(ranking.select_aggregator(&step), expected);
+            ranking.mark_late(&step, expected, 0);
+        }
     }
 }

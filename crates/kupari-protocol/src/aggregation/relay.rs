@@ -71,9 +71,12 @@ const MIN_AWAITED_COUNT: usize = 3;
 const FETCH_LIMIT: RateLimit = RateLimit::new(3_000, 8_000);
 /// For how long after it has decoded a bundle a member takes the shards of the next ones to be only late.
 const LATE_SHARD_TIMEOUT_MS: u64 = 1_500;
+/// For how long one late bundle suggests congestion.
+const SUSPICION_MS: u64 = 1_000;
 /// How long a bundle is awaited or served.
 const BUNDLE_LIFETIME_MS: u64 = 10_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
+const OWN_SIGNERS_LIFETIME_MS: u64 = 1_000;
 /// The most that a member decodes and forwards for one notice. Each aggregator gets twice that per
 /// second.
 const MAX_WORK_BYTES: u64 = 8 * MAX_BUNDLE_BYTES as u64;
@@ -107,6 +110,8 @@ pub(crate) struct Relay {
     pub burst_meter: BurstMeter,
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
+    /// Until then, only this member's certificates are added to those.
+    own_signers_until_ms: u64,
     /// In bytes, by expected aggregator. The others share one.
     work_limits: BTreeMap<Option<AccountId>, RateLimit>,
     /// With the same keys.
@@ -121,11 +126,29 @@ impl Relay {
         self.served.find(digest).map(|served| &served.bundle)
     }
 
-    pub fn are_shards_late(&self, now_ms: u64) -> bool {
-        self.loss_meter.are_shards_late(now_ms)
+    /// Returns whether a bundle to or from this member is slower than a clear link explains.
+    pub fn is_delay_suspected(&self, now_ms: u64) -> bool {
+        self.awaited.iter().any(|awaited| awaited.are_shards_late(now_ms))
+            || self.burst_meter.is_burst_late(now_ms)
     }
 
-    pub fn note_signers(&mut self, signers: &MemberSet) {
+    /// Returns whether the shards of several certified bundles are still on their way, as on a congested link.
+    pub fn has_overtaken_bundles(&self) -> bool {
+        self.awaited.iter().filter(|awaited| awaited.is_overtaken()).count() >= MIN_AWAITED_COUNT
+    }
+
+    pub fn awaits_bundle(&self, root: &Digest) -> bool {
+        self.awaited.iter().any(|awaited| awaited.notice.root == *root)
+    }
+
+    /// Notes the `signers` of a certificate of `aggregator`. Members that sign only for their accomplices
+    /// are of no use to this one, so its own certificates replace the others.
+    pub fn note_signers(&mut self, step: &Step, aggregator: AccountId, signers: &MemberSet) {
+        if aggregator == step.member {
+            self.own_signers_until_ms = step.now_ms() + OWN_SIGNERS_LIFETIME_MS;
+        } else if step.now_ms() < self.own_signers_until_ms {
+            return;
+        }
         self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
         self.recent_signers.push_front(signers.clone());
     }
@@ -321,15 +344,8 @@ impl Relay {
                 u64::from(payload_bytes) * u64::from(plan.eager_count) / u64::from(plan.data_count);
             self.shard_rate.add_bytes(now_ms, byte_count);
             self.announced_until_ms = now_ms + LATE_SHARD_TIMEOUT_MS;
-            self.loss_meter.add_bundle(
-                now_ms,
-                &plan,
-                &announced.notice.layout,
-                announced.forwarding_ms,
-            );
-            self.early_shards
-                .iter_current(now_ms)
-                .for_each(|it| self.loss_meter.note_shard(now_ms, it));
+            self.loss_meter.add_bundle(now_ms, &plan, &announced.notice.layout);
+            self.early_shards.iter_current(now_ms).for_each(|it| self.loss_meter.note_shard(it));
             if is_decoded {
                 self.decoded_ms = now_ms;
             }
@@ -406,7 +422,7 @@ impl Relay {
     }
 
     fn add_shard(&mut self, step: &mut Step, shard: &ReceivedShard) {
-        self.loss_meter.note_shard(step.now_ms(), shard);
+        self.loss_meter.note_shard(shard);
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
             if announced.add_shard(shard) && announced.is_expected {
@@ -471,7 +487,10 @@ impl Relay {
             .collect();
         if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
             tracing::trace!(duration_ms = step.now_ms() - announced.notice_ms, "received a bundle");
-            self.served.insert(step.now_ms(), announced.notice.clone(), bundle.clone());
+            // The totals after each batch would take several times the memory that the limit counts.
+            let batches = bundle.batches.iter().map(|batch| Arc::new(batch.clone_without_totals()));
+            let bundle = Arc::new(Bundle { batches: batches.collect() });
+            self.served.insert(step.now_ms(), announced.notice.clone(), bundle);
         }
         matches
     }

@@ -5,7 +5,7 @@
 //!
 //! # What a false report can do
 //!
-//! A ping carries a random token, so a peer can lengthen its round trip but not shorten it. The
+//! A peer can lengthen its round trip, but not shorten it below the kernel's measurement. The
 //! distance between two members is the larger of their two figures. So no report makes a member seem
 //! near to an honest one, or changes the distance between two honest ones. A reported quality
 //! applies only to its sender. Reports do move the medians with which a member compares itself, but
@@ -18,6 +18,7 @@ use std::sync::Arc;
 use kupari_types::{AccountId, Committee, MemberSet};
 
 pub(crate) use self::reporter::{LinkReporter, LocalConditions};
+use super::busy::BusyReports;
 use crate::chain::pacemaker::RoundTrips;
 use crate::message::{Distance, LinkQuality, LinkReport};
 use crate::step::invalid::InvalidData;
@@ -26,6 +27,8 @@ use crate::step::invalid::InvalidData;
 pub(crate) const DISTANCE_TOLERANCE_MS: u32 = 12;
 /// However far away they are, this many peers count as near.
 const MIN_NEAR_PEER_COUNT: usize = 3;
+/// Congested members skip their turns while one member in this many remains.
+const MIN_AGGREGATOR_SHARE_DIVISOR: usize = 6;
 /// A peer's minimum round trip is kept for one to two such periods.
 const BASE_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
@@ -36,17 +39,24 @@ struct StoredReport {
 }
 
 pub(crate) struct Topology {
+    /// How long members that share cores may wait for one.
+    pub sharing_delay_ms: u64,
     /// By peer: this member's latest measurement.
     distances: Vec<Distance>,
     /// By peer: the minimum measurement of the current period and of the previous one.
     min_distances: Vec<[Option<Distance>; 2]>,
     period_end_ms: u64,
+    pub busy_reports: BusyReports,
     /// By member, this one included.
     reports: Vec<Option<StoredReport>>,
     /// The number of members whose quality is [`LinkQuality::Good`].
     good_count: usize,
-    /// The members that have signalled congestion, while the network is congested.
-    pub congested: MemberSet,
+    /// The members that have signalled congestion, and the rest of each site that mostly has.
+    congested: MemberSet,
+    /// Whether enough others can take their turns.
+    can_skip_congested: bool,
+    /// Those of them that relay no shards.
+    pub relieved: MemberSet,
 }
 
 /// The reachable peers, as sources of repair.
@@ -85,12 +95,29 @@ fn compute_typical_distance_ms(distances: &[Distance]) -> u32 {
 impl Topology {
     pub fn new(member_count: usize) -> Self {
         Self {
+            sharing_delay_ms: 0,
             distances: vec![Distance::default(); member_count],
             min_distances: vec![[None; 2]; member_count],
             period_end_ms: 0,
+            busy_reports: BusyReports::default(),
             reports: vec![None; member_count],
             good_count: member_count,
             congested: MemberSet::default(),
+            can_skip_congested: false,
+            relieved: MemberSet::default(),
+        }
+    }
+
+    /// The new accounts count as unmeasured in every stored report.
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.good_count += account_count - self.reports.len();
+        self.distances.resize(account_count, Distance::default());
+        self.min_distances.resize(account_count, [None; 2]);
+        self.reports.resize(account_count, None);
+        for stored in
+            self.reports.iter_mut().flatten().filter(|it| it.report.distances.len() < account_count)
+        {
+            Arc::make_mut(&mut stored.report).distances.resize(account_count, Distance::default());
         }
     }
 
@@ -104,6 +131,40 @@ impl Topology {
     /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
     pub fn get_base_round_trip_ms(&self, peer: AccountId) -> u32 {
         self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
+    }
+
+    pub fn congested(&self) -> &MemberSet {
+        &self.congested
+    }
+
+    pub fn set_congested(&mut self, congested: MemberSet) {
+        (self.congested, self.can_skip_congested) = (congested, false);
+        let members = (0..self.reports.len() as u32).map(AccountId);
+        let others = members.filter(|&it| self.takes_turns(it) && !self.congested.contains(it));
+        self.can_skip_congested =
+            MIN_AGGREGATOR_SHARE_DIVISOR * others.count() >= self.reports.len();
+    }
+
+    /// Returns those of `peers` that are about as near as the nearest ones, whatever the queueing delay.
+    pub fn list_neighbors(&self, mut peers: Vec<AccountId>) -> Vec<AccountId> {
+        let bases = self.min_distances.iter().filter_map(|periods| periods.iter().flatten().min());
+        let mut bases = Vec::from_iter(bases.copied());
+        let Some(last_index) = bases.len().checked_sub(1) else { return Vec::new() };
+        let base_ms = bases.select_nth_unstable(last_index.min(MIN_NEAR_PEER_COUNT - 1)).1.as_ms();
+        let distances_ms = 1..=base_ms * 3 / 2 + DISTANCE_TOLERANCE_MS;
+        peers.retain(|&peer| distances_ms.contains(&self.get_base_round_trip_ms(peer)));
+        peers
+    }
+
+    /// Like [`Self::list_neighbors`], but without those whose latest round trips were all longer, unless few remain.
+    pub fn list_current_neighbors(&self, peers: Vec<AccountId>) -> Vec<AccountId> {
+        let neighbors = self.list_neighbors(peers);
+        let is_current = |peer: &AccountId| {
+            self.distances[peer.index()].as_ms()
+                <= self.get_base_round_trip_ms(*peer) + 2 * DISTANCE_TOLERANCE_MS
+        };
+        let current = Vec::from_iter(neighbors.iter().copied().filter(is_current));
+        if current.len() < MIN_NEAR_PEER_COUNT { neighbors } else { current }
     }
 
     /// Returns the round trip within which this member has `peer_count` peers, or 0 if fewer are measured.
@@ -149,10 +210,9 @@ impl Topology {
     }
 
     /// Returns whether `member` takes its turns as aggregator. All do if the members with good links
-    /// are so few that none of them need be honest. A congested one does only if most are congested.
+    /// are so few that none of them need be honest. A congested one does only if few others do.
     pub fn takes_turns(&self, member: AccountId) -> bool {
-        let is_avoided =
-            self.congested.contains(member) && 2 * self.congested.len() <= self.reports.len();
+        let is_avoided = self.can_skip_congested && self.congested.contains(member);
         !is_avoided
             && (self.get_quality(member) == LinkQuality::Good
                 || 3 * self.good_count < self.reports.len())
@@ -160,7 +220,10 @@ impl Topology {
 
     /// Returns whether `member` reports bandwidth to spare for others.
     pub fn has_spare_bandwidth(&self, member: AccountId) -> bool {
-        self.get_report(member).is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
+        !self.congested.contains(member)
+            && self
+                .get_report(member)
+                .is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
     }
 
     /// Returns the larger of the round trips that `first` and `second` report for their link.

@@ -17,7 +17,7 @@ pub type TokenHash = [u8; 32];
 
 /// What a token may do. `Admin` includes the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs, reason = "docs/access.md documents the variants")]
+#[allow(missing_docs, reason = "internals/api.md documents the variants")]
 pub enum Permission {
     Read,
     Pay,

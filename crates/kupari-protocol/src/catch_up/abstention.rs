@@ -5,23 +5,36 @@
 //!
 //! The ledger signs a height only after its mirror has confirmed it. So no header that the member has
 //! endorsed names a later block, and no other member has to confirm the answer.
+//!
+//! An offline member or an idle light account names no block. For those the member requests a handover that keeps
+//! the committee. Its reports retire every epoch that the member can have signed before, which ends the whole abstention.
 
 use kupari_types::AccountId;
-use kupari_types::ledger::HeightAnswer;
+use kupari_types::ledger::{DEMAND_BLOCK_COUNT, HeightAnswer, Transaction};
 use rand::RngExt;
 
 use crate::Effect;
+use crate::chain::Chain;
 use crate::chain::named_blocks::{GRACE_INTERVAL_COUNT, get_nameable_height};
 use crate::chain::record::ChainRecord;
 use crate::message::ChainMessage;
 use crate::safety::Abstention;
 use crate::step::Step;
 
+/// How long after a rollback the status waits for a handover. That covers one with a demanded seal.
+const HANDOVER_BLOCK_COUNT: u64 = 4 * DEMAND_BLOCK_COUNT;
+
 /// Asks for what the member's own abstention waits for.
 #[derive(Default)]
 pub(crate) struct Abstainer {
     query: Option<HeightQuery>,
     next_request_ms: u64,
+    /// The height and the number of connected members for which the member has decided whether it needs a handover.
+    checked: (u64, usize),
+    /// The height at the latest request for a handover.
+    request_height: u64,
+    /// Whether the abstention waits for a handover that the other members can finish.
+    is_handover_expected: bool,
 }
 
 /// The question which block was the latest at the rollback.
@@ -58,6 +71,42 @@ impl Abstainer {
             Some(height) => format!("a ledger that has not lost the blocks after {height}"),
             None => "the ledger's current height".to_owned(),
         })
+    }
+
+    /// Returns whether the member abstains on an absent payer, and a handover should end that soon.
+    pub fn is_awaiting_handover(&self, step: &Step) -> bool {
+        self.is_handover_expected
+            && count_abstained_blocks(step).is_some_and(|it| it < HANDOVER_BLOCK_COUNT)
+    }
+
+    /// Requests a handover after each block, while the member abstains on a payer that names no block.
+    pub fn request_handover(&mut self, step: &mut Step, chain: &Chain) {
+        let (view, membership) = (step.state().ledger(), &step.membership);
+        let inputs = (view.height, step.peers.connected_count());
+        if std::mem::replace(&mut self.checked, inputs) == inputs {
+            return;
+        }
+        // Connections take a moment after a restart.
+        let block_count = count_abstained_blocks(step).filter(|&count| count >= 2);
+        let is_overdue = block_count >= Some(compute_grace_block_count(step));
+        let is_absent = |payer: AccountId| payer.is_light() || !step.peers.is_connected(payer);
+        let is_in_committee = membership.committee.contains(step.member);
+        let other_count = step.peers.connected_count().saturating_sub(is_in_committee.into());
+        if block_count.is_none() || other_count < membership.committee.quorum_size() {
+            self.is_handover_expected = false;
+            return;
+        }
+        let (voter, governance) = (chain.get_voter(step), &view.governance);
+        let has_absent_payer = voter.iter_abstained_chains().any(is_absent);
+        let is_needed =
+            has_absent_payer || is_overdue && voter.iter_abstained_chains().next().is_some();
+        let is_due =
+            is_needed && governance.can_request_handover(membership, step.member, view.height + 1);
+        self.is_handover_expected =
+            has_absent_payer && (is_due || governance.is_handover_under_way(membership));
+        if is_due && std::mem::replace(&mut self.request_height, view.height) != view.height {
+            step.effects.push(Effect::SubmitTransaction(Transaction::RequestHandover));
+        }
     }
 
     pub fn advance(&mut self, step: &mut Step) {
@@ -99,6 +148,18 @@ impl Abstainer {
     }
 }
 
+/// Returns the number of blocks since the rollback, once the member knows the height of that.
+fn count_abstained_blocks(step: &Step) -> Option<u64> {
+    Some(step.state().ledger().height.saturating_sub(step.state().get_abstention_height()?))
+}
+
+/// Returns the number of blocks after a rollback within which a running honest payer names a later one.
+fn compute_grace_block_count(step: &Step) -> u64 {
+    let grace_ms = GRACE_INTERVAL_COUNT as u64 * step.tuning.gossip_ms;
+    // The first block after the rollback can be named once the second exists.
+    2 + grace_ms.div_ceil(step.membership.config.genesis().parameters.block_interval_ms)
+}
+
 /// Iterates over the connected payers on which the member abstains. An offline one needs no vote.
 pub(crate) fn iter_awaited_payers(step: &Step) -> impl Iterator<Item = AccountId> {
     step.state().iter_abstained_payers().filter(|&payer| step.peers.is_connected(payer))
@@ -107,14 +168,8 @@ pub(crate) fn iter_awaited_payers(step: &Step) -> impl Iterator<Item = AccountId
 /// Returns whether the member abstains on a payer that is expected to name a later block soon.
 /// Once the request is overdue, up to f other payers count as ignoring it.
 pub(crate) fn is_abstention_ending(step: &Step) -> bool {
-    let (state, membership) = (step.state(), &step.membership);
-    let grace_ms = GRACE_INTERVAL_COUNT as u64 * step.tuning.gossip_ms;
-    // The first block after the rollback can be named once the second exists.
-    let block_count =
-        2 + grace_ms.div_ceil(membership.config.genesis().parameters.block_interval_ms);
-    let is_overdue = (state.get_abstention_height())
-        .is_some_and(|height| state.ledger().height.saturating_sub(height) >= block_count);
-    let ignored_count = if is_overdue { membership.committee.fault_tolerance() } else { 0 };
+    let is_overdue = count_abstained_blocks(step) >= Some(compute_grace_block_count(step));
+    let ignored_count = if is_overdue { step.membership.committee.fault_tolerance() } else { 0 };
     iter_awaited_payers(step).any(|payer| payer == step.member)
         || iter_awaited_payers(step).count() > ignored_count
 }

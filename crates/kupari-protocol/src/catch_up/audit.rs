@@ -164,7 +164,7 @@ pub(crate) fn check_page(
 ) -> Result<(), InvalidData> {
     let is_valid = headers.len() <= get_page_limit(membership)
         && headers.iter().all(|signed| membership.registry.is_valid_id(signed.header.payer));
-    is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
+    is_valid.then_some(()).ok_or(InvalidData::MALFORMED_AUDIT)
 }
 
 /// Verifies a client's `receipt`, audits its header, and passes it to the feed.

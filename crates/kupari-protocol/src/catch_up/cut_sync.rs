@@ -6,6 +6,7 @@
 mod early_bundles;
 mod light_gossip;
 mod requests;
+mod takeover;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::SignedView;
@@ -16,26 +17,29 @@ pub(crate) use self::early_bundles::EarlyBundle;
 use self::early_bundles::EarlyBundles;
 use self::light_gossip::LightGossip;
 use self::requests::RequestScheduler;
+use self::takeover::{Takeover, UrgentAnswers};
+use crate::aggregation::Aggregation;
 use crate::aggregation::topology::Topology;
+use crate::catch_up::message::cut::MAX_UPDATE_BATCHES;
 use crate::chain::Chain;
-use crate::chain::apply::{CutChange, apply_bundle};
+use crate::chain::apply::{CutChange, apply_bundle, is_unknown};
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
-use crate::chain::pacemaker::Pacemaker;
+use crate::chain::pacemaker::{Pacemaker, TICKING_PAYER_COUNT};
+use crate::chain::recent::AppliedBatch;
 use crate::chain::rules::is_ahead_of_cut;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
+use crate::scheduler::CHUNK_BYTES;
 use crate::state::Recovery;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The largest answer to a request with [`CutScope::Small`].
-const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
+const MAX_SMALL_UPDATE_BYTES: usize = 16 << 10;
 /// An answer ends with the payer that exceeds this size, and omits a larger view.
 pub(super) const MAX_PAGE_BYTES: usize = 6 << 20;
 /// An answer to a request for all batches is compact if it would have more than both of these.
 const FULL_BATCHES_PER_PAYER: usize = 6;
 const MIN_FULL_BATCH_COUNT: usize = 128;
-/// The most batches in an answer. Further payers get an entry.
-pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 /// How long the verification of an answer holds back the next request.
 const MAX_VERIFICATION_WAIT_MS: u64 = 1_000;
 
@@ -53,13 +57,48 @@ pub(crate) struct CutSync {
     verifying_until_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
     first_connected: MemberSet,
+    takeover: Takeover,
+    urgent_answers: UrgentAnswers,
 }
 
 impl CutSync {
-    pub fn handle_connected(&mut self, chain: &mut Chain, peer: AccountId) {
+    pub fn handle_connected(&mut self, step: &Step, chain: &mut Chain, peer: AccountId) {
+        self.urgent_answers.handle_connected(step.now_ms(), peer);
         if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
             chain.fetch_queue.push(peer, FetchReason::Unknown);
         }
+    }
+
+    /// Returns whether the node has taken over so lately that its delays say nothing about its link.
+    pub fn is_takeover_recent(&self, now_ms: u64) -> bool {
+        self.takeover.is_recent(now_ms)
+    }
+
+    /// Notes that the member has applied a bundle of honest payers.
+    pub fn handle_applied_bundle(&mut self) {
+        self.takeover.handle_applied_bundle();
+        self.requests.handle_applied_bundle();
+    }
+
+    /// Notes that an update is finished, and whether it has advanced the cut.
+    pub fn handle_update(&mut self, now_ms: u64, is_useful: bool) {
+        self.takeover.handle_update(now_ms, is_useful);
+    }
+
+    /// Packs the `update` for `peer`, and makes it urgent if that is a new leader of the same site.
+    pub fn prepare_answer(
+        &mut self,
+        step: &Step,
+        topology: &Topology,
+        peer: AccountId,
+        update: &mut CutUpdate,
+    ) {
+        update.pack_batches();
+        let byte_count = get_encoded_size(update);
+        update.is_urgent = byte_count > CHUNK_BYTES
+            && self.urgent_answers.admit_answer(step.now_ms(), peer, byte_count)
+            && topology.has_spare_bandwidth(step.member)
+            && !topology.list_neighbors(vec![peer]).is_empty();
     }
 
     /// Notes that an answer needs further steps to verify, or that such an answer is finished.
@@ -96,11 +135,17 @@ impl CutSync {
         pacemaker: &mut Pacemaker,
         topology: &Topology,
     ) {
-        if step.poll_deadline(self.verifying_until_ms)
+        self.takeover.start(step, pacemaker);
+        pacemaker.set_behind(self.takeover.is_behind(step.now_ms()));
+        if step
+            .poll_deadline(self.verifying_until_ms.max(self.takeover.get_ready_ms(step.now_ms())))
             && step.poll_deadline(self.requests.get_deadline_ms(&chain.fetch_queue))
         {
             self.send_request(step, chain, topology);
             step.wake_at(self.requests.get_deadline_ms(&chain.fetch_queue));
+        }
+        if self.takeover.is_recent(step.now_ms()) {
+            self.requests.clear_overload();
         }
         let gets_no_shards = topology.get_quality(step.member) == LinkQuality::Overloaded;
         let is_overloaded = self.requests.is_overloaded() || gets_no_shards;
@@ -132,6 +177,11 @@ impl CutSync {
         chain.fetch_queue = claims;
         if let Some((peer, scope)) = request {
             tracing::debug!(peer = peer.0, ?scope, "asking for a cut");
+            if self.takeover.is_behind(now_ms) {
+                // The claims remain, and lead to further requests until a live bundle is applied.
+                self.requests.cancel_claimant_request();
+                self.takeover.handle_request(now_ms);
+            }
             let mut indexes = list_head_indexes(step);
             indexes.raise_indexes(chain.pages.iter_indexes());
             let needs_view = chain.fetch_queue.is_view_requested(now_ms)
@@ -143,9 +193,32 @@ impl CutSync {
     }
 }
 
+/// Returns whether `update` has a new head from a bundle of several payers that nobody has sent to the member.
+pub(crate) fn has_hidden_bundle(
+    step: &Step,
+    aggregation: &Aggregation,
+    update: &CutUpdate,
+) -> bool {
+    let entry_heads = update.entries.iter().map(|entry| &entry.head);
+    update.batches.iter().map(|(head, _)| head).chain(entry_heads).any(|head| {
+        usize::from(head.certified.proof.leaf_count) >= TICKING_PAYER_COUNT
+            && step.membership.registry.contains(head.header().payer)
+            && is_unknown(step, head)
+            && !aggregation.has_seen_bundle(step, &head.certified.certificate.root)
+    })
+}
+
 /// Returns everything by which the cut is ahead of the checked `request`. The asker's cut merged with
 /// this one is solvent, so it can apply the answer whole, once it has every [page](crate::chain::pages).
-pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) -> CutUpdate {
+///
+/// A small answer omits each payer's latest batches that this member has certified as an aggregator. The asker
+/// gets those bundles anyway, and under load they would crowd out the parents that it cannot get elsewhere.
+pub(crate) fn create_update(
+    step: &Step,
+    chain: &Chain,
+    aggregation: &Aggregation,
+    request: &CutRequest,
+) -> CutUpdate {
     let (cut, mut update) = (step.state().cut(), CutUpdate::default());
     let mut payers = Vec::from_iter(request.indexes.iter_payers_ahead(cut));
     // Under load the first payers change again between two pages, so each page starts elsewhere.
@@ -185,10 +258,16 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
             byte_count += count_entry_bytes();
             update.entries.extend(cut.get_entry(payer));
         } else {
+            let is_own = |applied: &&AppliedBatch| {
+                request.scope == CutScope::Small
+                    && aggregation
+                        .has_certified(step.member, &applied.head.certified.certificate.root)
+            };
+            let own_count = iter_retained().rev().take_while(is_own).count();
             let batches = iter_retained()
+                .take(iter_retained().len() - own_count)
                 .map(|applied| (applied.head.clone(), applied.batch.payments().clone()));
-            byte_count += count_batch_bytes();
-            update.batches.extend(batches);
+            update.batches.extend(batches.inspect(|batch| byte_count += get_encoded_size(batch)));
         }
     }
     update.entries.sort_by_key(|entry| entry.payer());

@@ -5,9 +5,12 @@ use kupari_types::{AccountId, Head, HeadIndexes, SignedHeader};
 
 use super::CatchUp;
 use super::message::CatchUpMessage;
-use crate::aggregation::relay::Relay;
+use crate::aggregation::Aggregation;
 use crate::catch_up::audit::check_page;
+use crate::catch_up::cut_sync::has_hidden_bundle;
 use crate::catch_up::update::PendingUpdate;
+use crate::chain::Chain;
+use crate::chain::fetch_queue::FetchReason;
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport};
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_member_list};
@@ -28,7 +31,8 @@ impl CatchUp {
     pub fn handle_message(
         &mut self,
         step: &mut Step,
-        relay: &Relay,
+        chain: &mut Chain,
+        aggregation: &Aggregation,
         from: AccountId,
         message: CatchUpMessage,
     ) -> Result<Option<CatchUpJob>, InvalidData> {
@@ -37,10 +41,21 @@ impl CatchUp {
                 check_member_list(step, request.indexes.members())?;
                 return Ok(Some(CatchUpJob::AnswerCutRequest(request)));
             }
-            CatchUpMessage::CutReply(update) => {
+            CatchUpMessage::CutReply(mut update) => {
                 let (now_ms, byte_count) = (step.now_ms(), get_encoded_size(&update));
-                let equivalent_ms = relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
-                if self.cut_sync.requests.handle_answer(now_ms, from, equivalent_ms) {
+                let equivalent_ms =
+                    aggregation.relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
+                let is_useful = !update.entries.is_empty()
+                    || !update.batches.is_empty()
+                    || update.packed_batches.is_some();
+                if self.cut_sync.requests.handle_answer(now_ms, from, equivalent_ms, is_useful) {
+                    update.unpack_batches().map_err(|_| InvalidData("malformed packed batches"))?;
+                    // An aggregator that has hidden one bundle is likely to hide the next.
+                    if self.cut_sync.requests.is_link_clear
+                        && has_hidden_bundle(step, aggregation, &update)
+                    {
+                        chain.fetch_queue.push(from, FetchReason::Unknown);
+                    }
                     return Ok(Some(CatchUpJob::ApplyUpdate(update)));
                 }
             }

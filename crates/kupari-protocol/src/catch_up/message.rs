@@ -15,7 +15,7 @@ use crate::formats::limits::{
 };
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::message::FAILURE_LOG_BYTES;
-use crate::scheduler::Class::{Control, Repair};
+use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
 
 define_tagged_enum! {
@@ -48,6 +48,7 @@ impl MessageLimits for CatchUpMessage {
     fn get_traffic(&self) -> Traffic {
         let (name, class, lifetime_ms) = match self {
             Self::CutRequest(_) => ("cut_request", Control, LIFETIME_MS),
+            Self::CutReply(update) if update.is_urgent => ("cut_reply", Bundles, LIFETIME_MS),
             Self::CutReply(_) => ("cut_reply", Repair, LIFETIME_MS),
             Self::LockQuery { .. } => ("lock_query", Control, LIFETIME_MS),
             Self::LockReport(_) => ("lock_report", Repair, LIFETIME_MS),

@@ -10,7 +10,8 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{LedgerUpdate, SignedView};
 use kupari_types::{AccountId, CutEntry, Head, PaymentList};
 
-use crate::catch_up::cut_sync::{MAX_PAGE_BYTES, MAX_UPDATE_BATCHES};
+use crate::catch_up::cut_sync::MAX_PAGE_BYTES;
+use crate::catch_up::message::cut::MAX_UPDATE_BATCHES;
 use crate::catch_up::recovery::unfunded::note_unfunded_heads;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
@@ -57,7 +58,7 @@ impl PendingUpdate {
             let signed = signed.expand(Some(step.state().ledger()))?;
             let signature = signed.signature();
             let view = signed.verify(&step.membership)?;
-            Some(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
+            Some(LedgerUpdate::from_view(view.into(), signature))
         });
         // Changes do not fit if the member has observed a later block since, or one of another chain.
         if ledger_update.is_none() && matches!(update.view, Some(SignedView::Whole(_))) {

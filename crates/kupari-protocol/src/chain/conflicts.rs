@@ -27,6 +27,10 @@ impl Conflicts {
         Self { conflicts: vec![Conflict::default(); member_count].into() }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.conflicts.members_mut().resize(account_count, Conflict::default());
+    }
+
     /// Returns whether a header that conflicts with `header` would be later than the recorded one.
     pub fn is_new(&self, header: &Header) -> bool {
         header.index > self.conflicts[header.payer].index

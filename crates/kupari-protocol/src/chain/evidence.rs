@@ -142,7 +142,7 @@ mod tests {
         };
         for nonce in [1, 2] {
             let batch = Arc::new(Batch::new(sign_skip(u64::MAX, nonce), PaymentList::default()));
-            assert!(aggregator.handle_submit(&mut step, chain, payer, batch).is_ok());
+            assert!(aggregator.handle_submit(&mut step, chain, payer, batch, true).is_ok());
         }
         aggregator.advance(&mut step, chain, pacemaker, &ranking);
         assert!(!step.peers.is_banned(payer, 0));

@@ -27,6 +27,11 @@ impl Chain {
             ChainMessage::Announce(heads) => {
                 handle_announcement(step, self, from, heads)?;
             }
+            ChainMessage::HeadQuery { index } => {
+                if index <= step.state().cut().get_index(step.member) {
+                    step.send(from, ChainMessage::Announce(vec![(step.member, index)]));
+                }
+            }
             ChainMessage::NameBlock { height } => handle_block_request(step, self, from, height),
             ChainMessage::HeightBoundQuery { nonce } => answer_bound_query(step, self, from, nonce),
             ChainMessage::HeightBound { nonce, height_ms } => {
@@ -63,7 +68,7 @@ fn handle_certified(
 ) -> Result<CutChange, InvalidData> {
     let (payer, index) = (certified.header.payer, certified.header.index);
     if !step.membership.registry.is_valid_id(payer) {
-        return Err(InvalidData("header of an unknown payer"));
+        return Err(InvalidData::UNKNOWN_HEADER_PAYER);
     }
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
     if let Some(lock) = locked_chain.batches.iter().find(|lock| *lock.header() == certified.header)

@@ -11,6 +11,7 @@ use kupari_types::{AccountId, CutEntry};
 use super::ancestors::add_locked_batches;
 use super::apply::record_advance;
 use super::membership::follow_roster;
+use super::released::keep_sealed_rows;
 use crate::Effect;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
@@ -18,7 +19,7 @@ use crate::chain::fetch_queue::list_head_indexes;
 use crate::chain::record::ChainRecord;
 use crate::step::Step;
 
-/// Returns whether `view` may replace the observed one. One with more accounts is for the next leader.
+/// Returns whether `view` may replace the observed one. One with more accounts waits until the state has them.
 pub(crate) fn is_later_view(step: &Step, view: &LedgerView) -> bool {
     let observed = step.state().ledger();
     observed.height < view.height
@@ -33,6 +34,7 @@ pub(crate) fn observe_update(
     update: &LedgerUpdate,
 ) -> CutChange {
     let mut change = CutChange::default();
+    keep_sealed_rows(step, chain, &update.sealed_rows);
     observe_view(step, chain, &mut change, update);
     change
 }
@@ -43,7 +45,7 @@ pub(super) fn observe_view(
     change: &mut CutChange,
     update: &LedgerUpdate,
 ) {
-    let (LedgerUpdate { view, signature, entries }, observed) =
+    let (LedgerUpdate { view, signature, entries, .. }, observed) =
         (update, step.state().ledger().clone());
     if !is_later_view(step, view) {
         return;

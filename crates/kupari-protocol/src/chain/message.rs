@@ -37,6 +37,11 @@ define_tagged_enum! {
             /// An upper bound on the ledger's height times the block interval.
             height_ms: u64,
         } = 34,
+        /// Asks a payer whether its own chain has reached `index`. If so, it is answered with `Announce`.
+        HeadQuery {
+            /// The index of a batch whose remittances the sender has.
+            index: u64,
+        } = 90,
     }
 }
 
@@ -47,6 +52,7 @@ impl MessageLimits for ChainMessage {
             Self::Announce(_) => ("announce", Control, LIFETIME_MS),
             Self::HeightBoundQuery { .. } => ("height_bound_query", Control, ROUND_LIFETIME_MS),
             Self::HeightBound { .. } => ("height_bound", Control, ROUND_LIFETIME_MS),
+            Self::HeadQuery { .. } => ("head_query", Control, ROUND_LIFETIME_MS),
             Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
@@ -61,6 +67,8 @@ impl MessageLimits for ChainMessage {
             Self::Announce(_) => (list_bytes + 14 * bundle::MAX_BUNDLE_BATCHES, Linear),
             // The answer has a fixed size, and counts once per sender and query.
             Self::HeightBoundQuery { .. } | Self::HeightBound { .. } => (0, Linear),
+            // The answer names one head.
+            Self::HeadQuery { .. } => (0, Linear),
             // Any number of them cause one header per block.
             Self::NameBlock { .. } => (0, Linear),
         };

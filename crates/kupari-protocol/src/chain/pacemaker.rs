@@ -11,27 +11,37 @@
 //! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
 //! rounds stop overlapping and it no longer grows.
 //!
+//! Rounds show an overload only after the aggregator's packets have queued. So large bundles lengthen the interval at once.
+//!
 //! If the members are near and a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
 //! its own. The network then runs in [waves](wave).
 
+mod aggregators;
 pub(crate) mod ticks;
-mod wave;
-
-use std::collections::VecDeque;
+pub(crate) mod wave;
 
 use kupari_types::AccountId;
 
+use self::aggregators::RecentAggregators;
 use self::wave::Wave;
 use crate::Tuning;
+use crate::message::Bundle;
 
 /// A bundle of this many payers means that another follows at the next tick.
 pub(crate) const TICKING_PAYER_COUNT: usize = 4;
 /// The aggregator of a bundle of this many payers has no time to spare.
-const BUSY_PAYER_COUNT: usize = 16;
+pub(crate) const BUSY_PAYER_COUNT: usize = 16;
 /// The backup slots of this many payers overload two-core machines.
 const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
 const DISTANT_INTERVAL_MS: u64 = 100;
+/// With larger bundles, a two-core aggregator takes most of that interval for their submissions and shards.
+/// The interval is then longer by `HEAVY_INTERVAL_PERCENT`, which saves headers and so packets.
+const HEAVY_PAYLOAD_BYTES: usize = 33_000;
+const HEAVY_INTERVAL_PERCENT: u64 = 160;
+/// The typical sizes in a bundle's compact form.
+const COMPACT_HEADER_BYTES: usize = 104;
+const COMPACT_ROW_BYTES: usize = 4;
 /// The least interval and timeout while many members' links are congested. A round then often waits for a
 /// retransmission, and retries would add to the load.
 const CONGESTED_INTERVAL_MS: u64 = 400;
@@ -49,12 +59,10 @@ pub(crate) const MIN_SLOT_MS: u64 = 100;
 pub(crate) const MAX_SLOT_MS: u64 = 1_600;
 /// Short enough for a payer to be back within 5 s of the end of an outage.
 const MAX_RETRY_DELAY_MS: u64 = 4_000;
-/// The aggregators whose rounds bound the round time: the latest, and three before it.
-const ROUND_SOURCE_COUNT: usize = 4;
 /// Further apart, members share no cores. A slow aggregator alone would then wait for a wave, and its payers time out.
 const MAX_WAVE_DISTANCE_MS: u64 = 40;
-/// An aggregator resigns once it has had this many more slow rounds than others.
-const MAX_SLOW_ROUND_COUNT: u32 = 6;
+/// Without a round for this long, earlier ones no longer lengthen the timeouts.
+const ROUND_LIFETIME_MS: u64 = 5_000;
 /// What a round takes beyond the distance and the commits: relaying, signing and verifying.
 const ROUND_SLACK_MS: u64 = 25;
 
@@ -66,6 +74,10 @@ struct Estimate {
 }
 
 impl Estimate {
+    fn from_sample(sample_ms: u64) -> Self {
+        Self { value_us: sample_ms.min(MAX_ROUND_MS) * 1_000 }
+    }
+
     fn add_sample(&mut self, sample_ms: u64) {
         let sample_us = sample_ms.min(MAX_ROUND_MS) * 1_000;
         // Long rounds are few, so each must count for more.
@@ -90,30 +102,44 @@ pub(crate) struct RoundTrips {
     pub base_spare_quorum_ms: u64,
 }
 
+/// What a member knows about congested sites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CongestionLevel {
+    None,
+    /// Only members that may all be Byzantine say so. That lengthens the interval.
+    Reported,
+    /// The member's own site is congested, or more than f members are. That also lengthens its timeouts, and closes
+    /// its window.
+    Confirmed,
+}
+
 pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
     min_interval_ms: u64,
     /// The time from a bundle to its certificate.
     round: Estimate,
-    /// The same for each of the latest aggregators by itself, latest first.
-    rounds_by_aggregator: VecDeque<(AccountId, Estimate)>,
+    aggregators: RecentAggregators,
+    /// The compact sizes of the latest bundles, latest first.
+    payload_bytes: [usize; 3],
+    /// Whether they are large enough for a longer interval.
+    is_heavy: bool,
     /// The time in which this member's nodes commit a record.
     commit: Estimate,
     round_trips: RoundTrips,
     ticking_until_ms: u64,
     /// When the latest certified bundle left its aggregator.
     tick_ms: u64,
-    /// Rises with each slow round of the latest aggregator, and falls with each other one.
-    slow_round_count: u32,
     busy_until_ms: u64,
     /// The number of payers in the latest large bundles. It falls slowly.
     busy_payer_count: usize,
     serving_until_ms: u64,
+    round_expiry_ms: u64,
     wave: Wave,
     /// Whether the member's link is too slow for it to see the pace.
     is_overloaded: bool,
-    /// Whether the links of many members are congested.
-    is_congested: bool,
+    /// Whether the member sees no certificates, because its new leader is catching up.
+    is_behind: bool,
+    congestion: CongestionLevel,
     /// The time that the latest cut took to arrive.
     update_ms: u64,
 }
@@ -125,18 +151,21 @@ impl Pacemaker {
             min_timeout_ms: tuning.min_hedge_ms,
             min_interval_ms: min_interval_us.div_ceil(1_000),
             round: Estimate { value_us: 2 * min_interval_us },
-            rounds_by_aggregator: VecDeque::new(),
+            aggregators: RecentAggregators::default(),
+            payload_bytes: [0; 3],
+            is_heavy: false,
             commit: Estimate::default(),
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
             tick_ms: 0,
-            slow_round_count: 0,
             busy_until_ms: 0,
             busy_payer_count: 0,
             serving_until_ms: 0,
+            round_expiry_ms: u64::MAX,
             wave: Wave::default(),
             is_overloaded: false,
-            is_congested: false,
+            is_behind: false,
+            congestion: CongestionLevel::None,
             update_ms: 0,
         }
     }
@@ -146,14 +175,25 @@ impl Pacemaker {
     /// An aggregator could lengthen its rounds, and with them the timeouts that are meant to catch it.
     /// So they count only as far as the member's own measurements or the previous aggregators confirm.
     pub fn get_round_ms(&self) -> u64 {
-        let local_ms = self.round_trips.quorum_ms
+        let confirmed_ms =
+            self.aggregators.find_best_previous_ms().unwrap_or(2 * self.min_interval_ms);
+        self.round.get_ms().min(self.get_local_round_ms().max(confirmed_ms * 3 / 2))
+    }
+
+    /// Returns the round that the member's own measurements explain.
+    fn get_local_round_ms(&self) -> u64 {
+        self.round_trips.quorum_ms
             + 3 * self.commit.get_ms()
             + ROUND_SLACK_MS
-            + self.get_sharing_ms();
-        let previous = self.rounds_by_aggregator.iter().skip(1);
-        let previous_ms = previous.map(|(_, round)| round.get_ms()).min();
-        let confirmed_ms = previous_ms.unwrap_or(2 * self.min_interval_ms);
-        self.round.get_ms().min(local_ms.max(confirmed_ms * 3 / 2))
+            + self.get_sharing_ms()
+    }
+
+    /// Forgets old slow rounds, such as those of the network's start. A silent aggregator would never correct them.
+    pub fn expire_round(&mut self, now_ms: u64) {
+        if now_ms >= self.round_expiry_ms {
+            self.round_expiry_ms = now_ms + ROUND_LIFETIME_MS;
+            self.round.value_us = self.round.value_us.min(self.get_local_round_ms() * 1_000);
+        }
     }
 
     /// Returns how long members may wait for each other's work, because they are near enough to share cores.
@@ -163,26 +203,31 @@ impl Pacemaker {
     }
 
     pub fn handle_round(&mut self, aggregator: AccountId, duration_ms: u64) {
-        let first = Estimate { value_us: duration_ms.min(MAX_ROUND_MS) * 1_000 };
-        if self.rounds_by_aggregator.is_empty() {
-            self.round = first;
+        if self.aggregators.is_empty() {
+            self.round = Estimate::from_sample(duration_ms);
         }
         self.round.add_sample(duration_ms);
-        let rounds = &mut self.rounds_by_aggregator;
-        let position = rounds.iter().position(|&(member, _)| member == aggregator);
-        let mut round = position.and_then(|at| rounds.remove(at)).map_or(first, |(_, round)| round);
-        round.add_sample(duration_ms);
-        rounds.truncate(ROUND_SOURCE_COUNT - 1);
-        rounds.push_front((aggregator, round));
-        // An aggregator's round includes the bundle's way to the others, which theirs do not.
-        let previous_ms = rounds.iter().skip(1).map(|(_, round)| round.get_ms()).min().unwrap_or(0);
-        let distance_ms = self.get_distance_ms();
-        let limit_ms = (distance_ms * 3 / 2).max(previous_ms + distance_ms / 2) + ROUND_SLACK_MS;
-        let count = if position == Some(0) { self.slow_round_count } else { 0 };
-        self.slow_round_count = match duration_ms / limit_ms {
-            0 => count.saturating_sub(1),
-            1 => count + 1,
-            _ => count + 3,
+        self.aggregators.add_round(aggregator, duration_ms, self.get_distance_ms(), self.is_heavy);
+    }
+
+    /// Takes a bundle that this member has just sent as the aggregator, or a certified one of another.
+    pub fn handle_bundle(&mut self, bundle: &Bundle) {
+        // After a stall or a handover, a payer has several batches in one bundle. That load does not last.
+        let latest = bundle.iter_chains().filter_map(<[_]>::last);
+        let get_bytes = |row_count| COMPACT_HEADER_BYTES + COMPACT_ROW_BYTES * row_count;
+        self.add_payload(latest.map(|batch| get_bytes(batch.payments().iter().len())).sum());
+    }
+
+    fn add_payload(&mut self, byte_count: usize) {
+        self.payload_bytes.rotate_right(1);
+        self.payload_bytes[0] = byte_count;
+        // A stall or a handover makes one bundle small and the next one large.
+        self.is_heavy = match self.is_heavy {
+            true => self.payload_bytes.iter().any(|&bytes| bytes > HEAVY_PAYLOAD_BYTES),
+            false => {
+                self.payload_bytes.iter().sum::<usize>() / self.payload_bytes.len()
+                    > HEAVY_PAYLOAD_BYTES
+            }
         };
     }
 
@@ -194,6 +239,11 @@ impl Pacemaker {
         self.round_trips = round_trips;
     }
 
+    /// Returns whether the round trip to a quorum has little queueing delay. No f members can prevent that.
+    pub fn is_link_clear(&self) -> bool {
+        self.round_trips.quorum_ms <= self.round_trips.base_quorum_ms * 5 / 4 + ROUND_SLACK_MS
+    }
+
     /// Returns the part of a round that distance explains.
     fn get_distance_ms(&self) -> u64 {
         let RoundTrips { base_quorum_ms, base_spare_quorum_ms, .. } = self.round_trips;
@@ -201,22 +251,44 @@ impl Pacemaker {
         base_spare_quorum_ms.clamp(base_quorum_ms, 3 * base_quorum_ms)
     }
 
+    fn is_round_mostly_work(&self) -> bool {
+        let distance_ms = self.get_distance_ms();
+        distance_ms <= MAX_WAVE_DISTANCE_MS && self.get_round_ms() > 3 * distance_ms
+    }
+
+    /// Returns the least time between two batches of a payer, or two bundles, that are in flight together.
+    ///
+    /// Waves begin only with the first large certificate. Until then, near members would sign a batch per tick.
+    pub fn get_overlap_delay_ms(&self) -> u64 {
+        let is_measured = self.round_trips.base_quorum_ms > 0;
+        if is_measured && self.is_round_mostly_work() { 4 * self.get_sharing_ms() } else { 0 }
+    }
+
     /// Returns the latest wave, if many payers are active and pipelining gains little. An overloaded
     /// member sees the certificates too late to follow it.
     pub fn get_wave(&self, now_ms: u64) -> Option<&Wave> {
-        let distance_ms = self.get_distance_ms();
-        let is_mostly_work =
-            distance_ms <= MAX_WAVE_DISTANCE_MS && self.get_round_ms() > 3 * distance_ms;
-        (is_mostly_work && !self.is_overloaded && now_ms < self.busy_until_ms).then_some(&self.wave)
+        (self.is_round_mostly_work() && !self.is_overloaded && now_ms < self.busy_until_ms)
+            .then_some(&self.wave)
+    }
+
+    /// Returns the latest wave, if the members are near enough to share cores.
+    pub fn get_shared_wave(&self, now_ms: u64) -> Option<&Wave> {
+        self.get_wave(now_ms).filter(|_| self.get_overlap_delay_ms() > 0)
     }
 
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
         let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
+        let congested_ms =
+            if self.congestion == CongestionLevel::None { 0 } else { CONGESTED_INTERVAL_MS };
+        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(self.get_base_interval_ms())
+    }
+
+    /// Returns the interval without an overload or congestion.
+    pub fn get_base_interval_ms(&self) -> u64 {
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
-        let base_ms = self.min_interval_ms.max(distant_ms);
-        let congested_ms = if self.is_congested { CONGESTED_INTERVAL_MS } else { 0 };
-        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(base_ms)
+        let percent = if self.is_heavy { HEAVY_INTERVAL_PERCENT } else { 100 };
+        self.min_interval_ms.max(distant_ms * percent / 100)
     }
 
     /// Returns the least time between bundles, which applies if the previous one is small and certified.
@@ -244,13 +316,21 @@ impl Pacemaker {
             .max(self.get_interval_ms() + path_ms)
     }
 
+    /// Returns how long an aggregator may leave a late payer's window unanswered. In a wave it sends no answer.
+    pub fn get_answer_timeout_ms(&self, now_ms: u64) -> u64 {
+        match self.get_wave(now_ms) {
+            Some(_) => self.get_timeout_ms(),
+            None => self.get_silence_timeout_ms() * 2 / 3,
+        }
+    }
+
     fn get_min_timeout_ms(&self) -> u64 {
         // A certificate can miss one update, and the batch waits behind another on the same link.
         let overloaded_ms =
             (3 * self.update_ms).clamp(OVERLOADED_TIMEOUT_MS, MAX_OVERLOADED_TIMEOUT_MS);
         if self.is_overloaded {
             overloaded_ms
-        } else if self.is_congested {
+        } else if self.is_congested() || self.is_behind {
             CONGESTED_TIMEOUT_MS.max(self.min_timeout_ms)
         } else {
             self.min_timeout_ms
@@ -296,11 +376,29 @@ impl Pacemaker {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.is_congested
+        self.congestion() == CongestionLevel::Confirmed
     }
 
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.is_congested = is_congested;
+    pub fn congestion(&self) -> CongestionLevel {
+        self.congestion
+    }
+
+    pub fn set_congestion(&mut self, level: CongestionLevel) {
+        if std::mem::replace(&mut self.congestion, level) != level {
+            tracing::debug!(?level, "the congestion has changed");
+        }
+    }
+
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
+    }
+
+    pub fn round_trips(&self) -> RoundTrips {
+        self.round_trips
+    }
+
+    pub fn min_interval_ms(&self) -> u64 {
+        self.min_interval_ms
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -313,6 +411,7 @@ impl Pacemaker {
 
     /// Notes a certified bundle of `payer_count` payers.
     pub fn handle_certificate(&mut self, now_ms: u64, payer_count: usize, is_primary: bool) {
+        self.round_expiry_ms = now_ms + ROUND_LIFETIME_MS;
         if payer_count >= TICKING_PAYER_COUNT {
             self.ticking_until_ms = now_ms + 3 * self.get_interval_ms();
         }
@@ -344,11 +443,26 @@ impl Pacemaker {
         self.tick_ms + now_ms.saturating_sub(self.tick_ms).next_multiple_of(interval_ms.max(1))
     }
 
-    /// Returns whether the latest aggregator, which serves many distant payers, is much slower than one of those before it.
+    /// Returns whether an aggregator serves many payers at every tick, so that its machine matters.
+    fn is_pipelining(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms && self.get_wave(now_ms).is_none()
+    }
+
+    /// Returns whether that holds among members that are too far apart to share cores.
+    pub fn is_pipelining_over_distance(&self, now_ms: u64) -> bool {
+        self.is_pipelining(now_ms) && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS
+    }
+
+    /// Returns whether the latest aggregator has slow rounds, which its predecessor had not.
+    pub fn is_aggregator_slow(&self, now_ms: u64) -> bool {
+        self.is_pipelining(now_ms)
+            && self.congestion == CongestionLevel::None
+            && self.aggregators.is_latest_alone_slow()
+    }
+
+    /// Returns whether the latest aggregator has been slower than earlier ones for long enough to resign.
     pub fn is_outpaced(&self, now_ms: u64) -> bool {
-        now_ms < self.busy_until_ms
-            && self.get_wave(now_ms).is_none()
-            && self.slow_round_count >= MAX_SLOW_ROUND_COUNT
+        self.is_pipelining(now_ms) && self.aggregators.is_latest_outpaced()
     }
 
     /// Returns how long after its share an endorser waits for a collector's certificate.
@@ -394,6 +508,30 @@ mod tests {
                 pacemaker.get_interval_ms()
             );
         }
+    }
+
+    #[test]
+    fn several_batches_of_each_payer_do_not_make_bundles_large() {
+        let network = kupari_types::testing::TestNetwork::new(4, 10_000);
+        let (mut cut, payer) = (kupari_types::Cut::new(&network.membership), AccountId(1));
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 4);
+        let payments: [&[_]; 3] =
+            [&[], &[(AccountId(2), 1)], &[(AccountId(2), 1), (AccountId(3), 1)]];
+        let batches = payments.map(|payments| network.pay(&mut cut, payer, payments).into());
+        pacemaker.handle_bundle(&Bundle { batches: batches.into() });
+        assert_eq!(pacemaker.payload_bytes[0], COMPACT_HEADER_BYTES + 2 * COMPACT_ROW_BYTES);
+    }
+
+    #[test]
+    fn interval_grows_with_sustained_large_bundles_but_not_with_a_backlog() {
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
+        pacemaker.set_round_trips(UNIFORM);
+        pacemaker.handle_round(AccountId(1), 110);
+        let intervals_ms = [20, 10, 48, 20, 20, 44, 44, 8, 52, 25, 25, 25].map(|kilobytes| {
+            pacemaker.add_payload(kilobytes * 1_000);
+            pacemaker.get_interval_ms()
+        });
+        assert_eq!(intervals_ms, [100, 100, 100, 100, 100, 100, 160, 160, 160, 160, 160, 100]);
     }
 
     #[test]

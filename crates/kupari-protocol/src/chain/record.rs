@@ -1,13 +1,15 @@
 //! The log records that change the state of the payers' chains.
 
+use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Digest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, ViewChanges};
 use kupari_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, RemittanceProof,
-    SignedHeader,
+    AccountId, Batch, Certificate, CertifiedHeader, CutEntry, Head, MemberRecord, PackedBatches,
+    RemittanceProof, SignedHeader,
 };
 
 use crate::chain::state::logged_batch::LoggedBatch;
@@ -32,6 +34,16 @@ define_tagged_enum! {
             #[borsh(skip)]
             heads: Vec<Arc<Head>>,
         } = 7,
+        /// A `CertifyLocks` of a bundle that also has batches that are applied already.
+        CertifyRemainingLocks {
+            certificate: Arc<Certificate>,
+            payers: Vec<AccountId>,
+            /// The leaf index and the digest of each such batch, in increasing order.
+            repeated: Vec<(u32, Digest)>,
+            /// As in `CertifyLocks`.
+            #[borsh(skip)]
+            heads: Vec<Arc<Head>>,
+        } = 83,
         /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
         Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
         /// An `Advance` of the `batches` of one whole bundle, in a fifth of the bytes.
@@ -42,6 +54,12 @@ define_tagged_enum! {
             #[borsh(skip)]
             heads: Vec<Arc<Head>>,
         } = 80,
+        /// An `Advance` with many batches, in a third of the bytes.
+        PackedAdvance {
+            entries: Vec<CutEntry>,
+            #[borsh(serialize_with = "write_packed_batches", deserialize_with = "read_packed_batches")]
+            batches: Vec<(Arc<Batch>, Arc<Head>)>,
+        } = 87,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
         /// Ends [`Recovery::Locks`].
@@ -85,6 +103,21 @@ define_tagged_enum! {
     }
 }
 
+fn write_packed_batches(
+    batches: &[(Arc<Batch>, Arc<Head>)],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    PackedBatches::new(batches.iter().map(|(batch, head)| (&**head, batch.payments())))
+        .serialize(writer)
+}
+
+fn read_packed_batches(reader: &mut impl io::Read) -> io::Result<Vec<(Arc<Batch>, Arc<Head>)>> {
+    let batches = PackedBatches::deserialize_reader(reader)?.unpack(usize::MAX)?.into_iter();
+    Ok(batches
+        .map(|(head, payments)| (Batch::new(head.to_signed(), payments).into(), head))
+        .collect())
+}
+
 impl ChainRecord {
     /// Returns the record that locks `batches`, each of which passed `Cut::check_extension`.
     pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
@@ -104,7 +137,11 @@ impl ChainRecord {
                 && head.signature == batch.signed().signature
         };
         if !entries.is_empty() || !batches.iter().enumerate().all(is_leaf) {
-            return Self::Advance { entries, batches: batches.to_vec() };
+            let batches = batches.to_vec();
+            return match batches.len() < PackedBatches::MIN_COUNT {
+                true => Self::Advance { entries, batches },
+                false => Self::PackedAdvance { entries, batches },
+            };
         }
         let (batches, heads) =
             batches.iter().cloned().map(|(batch, head)| (LoggedBatch::Whole(batch), head)).unzip();
@@ -115,7 +152,10 @@ impl ChainRecord {
         matches!(
             self,
             Self::CertifyLocks { .. }
+                | Self::CertifyRemainingLocks { .. }
+                | Self::AddAccounts { .. }
                 | Self::Advance { .. }
+                | Self::PackedAdvance { .. }
                 | Self::ApplyBundle { .. }
                 | Self::ObserveView(_)
                 | Self::ObserveViewChanges(_)
@@ -153,13 +193,17 @@ impl MemberState {
                 self.chain.ancestor_signatures = signatures.clone()
             }
             ChainRecord::CertifyLocks { certificate, payers, heads } => {
-                self.certify_locks(certificate, payers, heads, observer);
+                self.certify_locks(certificate, payers, &[], heads, observer);
+            }
+            ChainRecord::CertifyRemainingLocks { certificate, payers, repeated, heads } => {
+                self.certify_locks(certificate, payers, repeated, heads, observer);
             }
             ChainRecord::ApplyBundle { certificate, batches, heads } => {
                 let batches = LoggedBatch::expand_bundle(batches, &self.chain.cut);
-                self.apply_bundle_batches(certificate, &batches, heads, observer);
+                self.apply_bundle_batches(certificate, &batches, &[], heads, observer);
             }
-            ChainRecord::Advance { entries, batches } => {
+            ChainRecord::Advance { entries, batches }
+            | ChainRecord::PackedAdvance { entries, batches } => {
                 for entry in entries {
                     self.advance_head(&entry.head, observer, |cut| _ = cut.merge_entry(entry));
                 }
@@ -221,6 +265,41 @@ mod tests {
     use crate::state::{HistorySink, Record};
 
     #[test]
+    fn decoded_certification_of_remaining_locks_equals_an_advance_of_their_heads() {
+        let network = TestNetwork::new(4, 100);
+        let mut cut = Cut::new(&network.membership);
+        let payments: [(u32, &[_]); 5] =
+            [(1, &[]), (1, &[(AccountId(2), 5)]), (2, &[]), (3, &[]), (3, &[(AccountId(2), 7)])];
+        let batches =
+            payments.map(|(payer, rows)| Arc::new(network.pay(&mut cut, AccountId(payer), rows)));
+        let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
+        let mut certificate = cut.get_head(AccountId(2)).unwrap().certified.certificate.clone();
+        Arc::make_mut(&mut certificate).root = tree.root();
+        let heads = Head::create_all(&batches, &certificate, &tree);
+        let create_advance = |indexes: &[usize]| ChainRecord::Advance {
+            entries: Vec::new(),
+            batches: indexes.iter().map(|&it| (batches[it].clone(), heads[it].clone())).collect(),
+        };
+        let remaining = ChainRecord::CertifyRemainingLocks {
+            certificate,
+            payers: [1, 3].map(AccountId).into(),
+            repeated: [0, 2, 3].map(|index| (index, *batches[index as usize].digest())).into(),
+            heads: Vec::new(),
+        };
+        let [actual, expected] = [remaining, create_advance(&[1, 4])].map(|last| {
+            let mut state = MemberState::new(&network.membership, AccountId(0));
+            for record in
+                [ChainRecord::create_lock(batches.clone()), create_advance(&[0, 2, 3]), last]
+            {
+                let decoded: Record = decode(&encode(&Record::from(record))).unwrap();
+                state.apply(&decoded, &mut HistorySink::Discard);
+            }
+            state.encode_snapshot(Default::default())
+        });
+        assert_eq!(actual, expected);
+    }
+
+    #[test]
     fn decoded_advance_of_a_bundle_equals_that_of_its_heads() {
         let network = TestNetwork::new(4, 100);
         let mut cut = Cut::new(&network.membership);
@@ -247,5 +326,17 @@ mod tests {
             });
             assert_eq!(actual, expected);
         }
+    }
+
+    #[test]
+    fn decoded_packed_advance_has_the_same_batches() {
+        let (network, payer) = (TestNetwork::new(4, 100), AccountId(1));
+        let mut cut = Cut::new(&network.membership);
+        let batches = Vec::from_iter((0..PackedBatches::MIN_COUNT).map(|number| {
+            let batch = network.pay(&mut cut, payer, &[(AccountId(2), 1)][..number.min(1)]);
+            (Arc::new(batch), cut.get_head(payer).unwrap().clone())
+        }));
+        let decoded = decode(&encode(&ChainRecord::create_advance(Vec::new(), &batches))).unwrap();
+        assert!(matches!(decoded, ChainRecord::PackedAdvance { batches: it, .. } if it == batches));
     }
 }

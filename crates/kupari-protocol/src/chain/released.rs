@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kupari_types::{Batch, CutEntry, Digest, PaymentProof, SignedHeader};
+use kupari_types::{
+    Batch, CertifiedRows, CutEntry, Digest, MAX_LOCKED_HEADERS, PaymentProof, SignedHeader,
+};
 
-use crate::chain::recent::AppliedBatch;
+use crate::chain::Chain;
+use crate::chain::recent::{AppliedBatch, RecentBatches};
 use crate::chain::record::ChainRecord;
 use crate::history::forgotten::{UncertifiedReceipt, get_certified_index};
 use crate::history::{HistoryBody, HistoryRecord};
@@ -64,16 +67,47 @@ fn keep_seals(step: &mut Step, entries: &[CutEntry]) {
     }
 }
 
-/// Keeps the heads of the `applied` batches that lie below their payer's new head or seal, if a payee may
-/// need them to complete its receipts: those that a seal executed, and those that the member has forgotten.
+/// Keeps the last window of the `recent` batches of each member whose seal is among `entries`. A payee that was
+/// paused merges that seal too, and so skips them.
+pub(super) fn keep_rows_below_seals(step: &mut Step, recent: &RecentBatches, entries: &[CutEntry]) {
+    let seals = entries.iter().filter(|entry| entry.head.header().is_seal());
+    for payer in seals.map(CutEntry::payer).filter(|payer| !payer.is_light()) {
+        let cut = step.state().cut();
+        let mut digest = *cut.get_head_digest(payer);
+        let chain = recent.iter_from(payer, 0).rev().take(MAX_LOCKED_HEADERS).take_while(|it| {
+            std::mem::replace(&mut digest, it.batch.header().previous) == *it.batch.digest()
+        });
+        let batches = chain.map(|applied| (&applied.head, applied.batch.as_ref()));
+        for rows in CertifiedRows::from_descending_chain(batches, cut.get_totals(payer)) {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
+        }
+    }
+}
+
+/// Keeps the valid ones of the `sealed_rows` that the ledger has sent, for the payees that never saw those batches.
+pub(super) fn keep_sealed_rows(step: &mut Step, chain: &mut Chain, sealed_rows: &[CertifiedRows]) {
+    for rows in sealed_rows.iter().filter(|rows| rows.verify(&mut chain.verifier)) {
+        let body = HistoryBody::CertifiedRows(Box::new(rows.clone()));
+        step.record(HistoryRecord::AppendHistory(body));
+    }
+}
+
+/// Keeps what a payee may need to complete its receipts: the rows of the `applied` batches that the member has
+/// forgotten, and the heads below a payer's new head or seal of those and of the batches that a seal executed.
 pub(crate) fn keep_ancestor_heads(step: &mut Step, applied: &[AppliedBatch]) {
-    for AppliedBatch { head, .. } in applied.iter().filter(|it| it.head.header().has_payments()) {
+    for AppliedBatch { head, batch } in applied.iter().filter(|it| it.head.header().has_payments())
+    {
         let (state, payer) = (step.state(), head.header().payer);
+        let is_forgotten =
+            payer == step.member && state.recovery().is_some() && state.sum_uncovered(Outgoing) > 0;
         let last_index = state.cut().get_head(payer).map_or(0, |last| get_certified_index(last));
+        if is_forgotten && let Some(rows) = CertifiedRows::new(head.clone(), batch) {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
+        }
         if head.header().index == last_index {
             continue;
         }
-        if payer == step.member && state.recovery().is_some() && state.sum_uncovered(Outgoing) > 0 {
+        if is_forgotten {
             step.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
         }
         if head.is_from_ledger() && head.has_descendants() {

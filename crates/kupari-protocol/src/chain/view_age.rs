@@ -78,6 +78,11 @@ impl ViewAge {
         }
     }
 
+    /// Discards the answers so far, which may be those of former members.
+    pub fn cancel_round(&mut self) {
+        self.round = None;
+    }
+
     fn get_bound_ms(&self, now_ms: u64) -> Option<u64> {
         Some(self.own_bound.or(self.peer_bound)?.extrapolate_ms(now_ms))
     }

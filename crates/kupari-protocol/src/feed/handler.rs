@@ -1,13 +1,13 @@
 //! Passes each [`FeedMessage`] to the role that it concerns.
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Receipt};
 
 use super::Feed;
 use super::message::FeedMessage;
 use crate::chain::pacemaker::Pacemaker;
 use crate::feed::incoming::limit_fetch_delay_ms;
 use crate::feed::page_check::VerifiedPage;
-use crate::message::{ReceiptPage, ReceiptQuery};
+use crate::message::{AncestorQuery, ReceiptPage, ReceiptQuery};
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -15,6 +15,9 @@ use crate::step::invalid::InvalidData;
 pub(crate) enum FeedJob {
     AnswerReceiptQuery(ReceiptQuery),
     AnswerSealQuery { payer: AccountId, index: u64 },
+    AnswerRowQuery { payer: AccountId, indexes: Vec<u64> },
+    MatchBareReceipts(Vec<Receipt>),
+    AnswerAncestorQuery(AncestorQuery),
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
 }
@@ -50,8 +53,22 @@ impl Feed {
             FeedMessage::SealQuery { payer, index } => {
                 return Ok(Some(FeedJob::AnswerSealQuery { payer, index }));
             }
+            FeedMessage::RowQuery { payer, indexes } => {
+                return Ok(Some(FeedJob::AnswerRowQuery { payer, indexes }));
+            }
+            FeedMessage::BareReceipts(receipts)
+                if !step.state().unmatched_remittances().is_empty() =>
+            {
+                return Ok(Some(FeedJob::MatchBareReceipts(receipts)));
+            }
+            FeedMessage::AncestorQuery(query) => {
+                return Ok(Some(FeedJob::AnswerAncestorQuery(query)));
+            }
+            FeedMessage::AncestorPath(query, proof) => {
+                self.path_fetcher.handle_answer(step, from, query, proof)
+            }
             // An answer that nobody waits for.
-            FeedMessage::ReceiptPage(_) => {}
+            FeedMessage::ReceiptPage(_) | FeedMessage::BareReceipts(_) => {}
         }
         Ok(None)
     }

@@ -166,8 +166,8 @@ impl Importer {
         }
     }
 
-    /// Delivers the applied receipts of `payer` if they are all that its feed lacks. Otherwise only
-    /// `inboxes` knows whether an earlier payment is missing, so it gets their remittances.
+    /// Delivers the applied receipts of `payer` if they are all that its feed lacks, or prove that they are next.
+    /// Otherwise only `inboxes` knows whether an earlier payment is missing, so it gets their remittances.
     fn deliver_receipts(&mut self, step: &mut Step, inboxes: &mut Inboxes, payer: AccountId) {
         let state = step.state();
         let last_index = get_last_signed_index(state, payer);
@@ -194,10 +194,12 @@ impl Importer {
                 deliverable.push(receipt.clone());
             }
         }
-        if amount == u128::from(state.get_uncovered_amount(Incoming, payer)) {
-            for receipt in deliverable {
-                step.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
+        let is_complete = amount == u128::from(state.get_uncovered_amount(Incoming, payer));
+        for receipt in deliverable {
+            if !is_complete && !step.state().is_next_receipt(&receipt) {
+                break;
             }
+            step.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
         }
     }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, Receipt, RemittanceProof};
 
-use self::early::{EarlyRemittances, estimate_memory_bytes};
+use self::early::{Attachment, EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
 use crate::api::MissingRange;
 use crate::chain::apply::{CutChange, IncomingBatch};
@@ -63,6 +63,10 @@ impl Inboxes {
         }
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.early.add_accounts(account_count);
+    }
+
     pub fn handle_remittances(
         &mut self,
         step: &Step,
@@ -72,9 +76,9 @@ impl Inboxes {
         certificate_timeout_ms: u64,
     ) {
         let fetch_ms = step.now_ms() + certificate_timeout_ms;
-        self.early.insert_proof(step, (payer, index), proof, fetch_ms);
+        let due_ms = self.early.insert_proof(step, (payer, index), proof, fetch_ms);
         let idle = self.idle.filter(|_| index > step.state().cut().get_index(payer));
-        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
+        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(due_ms)));
     }
 
     pub fn handle_cut_change(&mut self, step: &Step, change: CutChange) {
@@ -113,6 +117,7 @@ impl Inboxes {
         step: &mut Step,
         fetch_queue: &mut FetchQueue,
         backfill: &mut Backfill,
+        is_link_clear: bool,
     ) {
         self.early.store_proofs(step);
         if step.state().needs_repeatable_totals() {
@@ -126,11 +131,14 @@ impl Inboxes {
             return;
         }
         self.early.attach_proofs(step, |(payer, index), proof| {
-            self.inboxes.get_mut(&payer).is_some_and(|inbox| inbox.attach_remittances(index, proof))
+            match self.inboxes.get_mut(&payer) {
+                Some(inbox) => inbox.attach_remittances(index, proof),
+                None => Attachment::UnknownBatch(proof),
+            }
         });
         self.inboxes.retain(|&payer, inbox| inbox.advance(step, backfill, payer));
         self.limit_memory();
-        let deadline_ms = self.early.advance(step, fetch_queue);
+        let deadline_ms = self.early.advance(step, fetch_queue, is_link_clear);
         self.idle = self.inboxes.is_empty().then_some((step.cut_version(), deadline_ms));
     }
 
@@ -162,18 +170,20 @@ impl Inbox {
         true
     }
 
-    /// Returns whether `proof` has the missing remittances of the batch at `index`.
-    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> bool {
+    /// Adds `proof` to the batch at `index`, if it has that batch's missing remittances.
+    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> Attachment {
         let has_index = |batch: &&mut Undelivered| batch.receipt.certified.header.index == index;
-        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else { return false };
+        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else {
+            return Attachment::UnknownBatch(proof);
+        };
         if batch.receipt.remittances.is_some() || !batch.receipt.matches_remittances(&proof) {
-            return false;
+            return Attachment::Rejected;
         }
         let byte_count = estimate_memory_bytes(&proof);
         batch.receipt.remittances = Some(proof);
         batch.byte_count += byte_count;
         self.undelivered_bytes += byte_count;
-        true
+        Attachment::Attached
     }
 
     fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: AccountId) {

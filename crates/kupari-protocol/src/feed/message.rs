@@ -3,18 +3,32 @@
 pub(crate) mod receipts;
 
 use crate::feed::receipt_backup::{MAX_BACKUP_BYTES, MAX_BACKUP_ITEM_COUNT};
+use crate::feed::state::unmatched::MAX_UNMATCHED_COUNT;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
 use crate::message::{MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
-use kupari_types::{AccountId, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
+use kupari_types::{
+    AccountId, AncestorProof, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Receipt,
+    RemittanceProof,
+};
 
 /// The texts of one batch, and their lengths and amounts.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 33 * MAX_BATCH_PAYMENTS;
+
+/// Selects the path from one header of a payer to a later one, each by its `ancestor_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AncestorQuery {
+    /// Of the earlier header.
+    pub leaf_index: u64,
+    /// Of the later header.
+    pub leaf_count: u64,
+}
 
 define_tagged_enum! {
     /// A message about the receipts of saved payments.
@@ -31,6 +45,16 @@ define_tagged_enum! {
             /// The remittances.
             proof: RemittanceProof,
         } = 1,
+        /// Asks for the rows that pay the sender in batches of which it has only the remittances.
+        RowQuery {
+            /// The payer of the batches.
+            payer: AccountId,
+            /// The indexes of the batches.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")]
+            indexes: Vec<u64>,
+        } = 136,
+        /// Answers a `RowQuery` with receipts that lack remittances, if the sender has any.
+        BareReceipts(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_UNMATCHED_COUNT>")] Vec<Receipt>) = 137,
         /// Gives a successor an encrypted receipt of the sender, whose payee is disconnected.
         StoreReceiptBackup(Bytes) = 140,
         /// Asks a successor for the receipts that it stores for the sender.
@@ -44,6 +68,10 @@ define_tagged_enum! {
             /// The index of the batch.
             index: u64,
         } = 143,
+        /// Asks for a path in the receiver's own chain.
+        AncestorQuery(AncestorQuery) = 138,
+        /// Answers an `AncestorQuery`.
+        AncestorPath(AncestorQuery, Option<Box<AncestorProof>>) = 139,
     }
 }
 
@@ -53,10 +81,14 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::Remittances { .. } => ("remittances", Bundles, LIFETIME_MS),
+            Self::RowQuery { .. } => ("row_query", Control, LIFETIME_MS),
+            Self::BareReceipts(_) => ("bare_receipts", Repair, LIFETIME_MS),
             Self::StoreReceiptBackup(_) => ("store_receipt_backup", Bundles, LIFETIME_MS),
             Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
             Self::ReceiptBackup(_) => ("receipt_backup", Repair, LIFETIME_MS),
             Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
+            Self::AncestorQuery(_) => ("ancestor_query", Control, LIFETIME_MS),
+            Self::AncestorPath(..) => ("ancestor_path", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -68,9 +100,16 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptPage(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Kept unverified for 20 s, in 32 MiB for all payers.
             Self::Remittances { .. } => (REMITTANCE_BYTES, Linear),
+            Self::RowQuery { .. } => (8 * MAX_UNMATCHED_COUNT, Paced),
+            // Only a receipt that matches stored remittances is verified, and an invalid one ends the job.
+            Self::BareReceipts(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
             // Only from eight members, and at a fixed rate.
             Self::StoreReceiptBackup(_) => (MAX_BACKUP_BYTES, Linear),
-            Self::ReceiptBackupQuery | Self::SealQuery { .. } => (0, Paced),
+            Self::ReceiptBackupQuery | Self::SealQuery { .. } | Self::AncestorQuery(_) => {
+                (0, Paced)
+            }
+            // At most 64 siblings and 64 peaks. Dropped unless asked for.
+            Self::AncestorPath(..) => (128 * 32, Linear),
             // Dropped unless asked for.
             Self::ReceiptBackup(_) => (MAX_BACKUP_BYTES + 4 * MAX_BACKUP_ITEM_COUNT, Linear),
         };

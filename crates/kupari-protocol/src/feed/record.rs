@@ -54,6 +54,10 @@ define_tagged_enum! {
         CopySettlements { settlements: Vec<Settlement>, last_number: u64 } = 55,
         /// Sets the sums of the history's releases and rewards while later ones wait for a statement, or ends that.
         SetPayoutBacklog(Option<[u128; 2]>) = 56,
+        /// Keeps the remittances of a payer's batch at an index that the cut has passed.
+        KeepUnmatchedRemittances((AccountId, u64), RemittanceProof) = 138,
+        /// Drops the unmatched remittances of a payer at one index, or at all.
+        DropUnmatchedRemittances(AccountId, Option<u64>) = 139,
         /// Stores an encrypted receipt of this payer.
         AppendReceiptBackup(AccountId, Bytes) = 140,
     }
@@ -128,6 +132,10 @@ impl MemberState {
                 for &correction in corrections {
                     history.push(self.time_ms, || HistoryBody::Correction(correction));
                 }
+            }
+            FeedRecord::KeepUnmatchedRemittances(key, proof) => self.keep_unmatched(*key, proof),
+            &FeedRecord::DropUnmatchedRemittances(payer, index) => {
+                self.drop_unmatched(payer, index)
             }
             FeedRecord::AppendReceiptBackup(payer, item) => {
                 append_backup(&mut self.feed.receipt_backups, *payer, item)

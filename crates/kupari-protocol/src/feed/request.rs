@@ -6,6 +6,7 @@ use crate::api::EventStart;
 #[cfg(doc)]
 use crate::api::*;
 use crate::formats::define_tagged_enum;
+use crate::message::AncestorQuery;
 
 define_tagged_enum! {
     /// A client's call about events and receipts.
@@ -29,5 +30,12 @@ define_tagged_enum! {
         } = 4,
         /// Starts fetching the batch that a receipt proves. Answered with [`Response::Done`].
         ImportReceipt(Box<Receipt>) = 5,
+        /// Answered with [`Response::AncestorProof`], which the caller must verify.
+        GetAncestorProof {
+            /// The owner of the chain.
+            payer: AccountId,
+            /// The two headers.
+            query: AncestorQuery,
+        } = 139,
     }
 }

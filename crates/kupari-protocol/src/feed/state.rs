@@ -1,19 +1,22 @@
 //! The replicated state of the feed.
 
+mod ancestors;
 pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
 pub(crate) mod statements;
+pub(crate) mod unmatched;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, AccountMap, Membership};
+use kupari_types::{AccountId, AccountMap, AncestorRun, Membership};
 
 use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
 use crate::feed::state::statements::Revisions;
+use crate::feed::state::unmatched::UnmatchedRemittances;
 use crate::formats::Section;
 use crate::message::{Direction, ReceiptGap};
 use crate::state::{MemberState, Statements};
@@ -38,6 +41,9 @@ pub(crate) struct FeedState {
     /// The first and last number of each statement that covers lost settlements, oldest first.
     pub statement_gaps: Vec<(u64, u64)>,
     pub receipt_backups: ReceiptBackups,
+    pub unmatched_remittances: UnmatchedRemittances,
+    /// The member's latest certified headers, which are not in the history yet.
+    pub ancestors: AncestorRun,
 }
 
 impl Section for FeedState {
@@ -59,6 +65,8 @@ impl FeedState {
             payout_backlog: None,
             statement_gaps: Vec::new(),
             receipt_backups: ReceiptBackups::new(),
+            unmatched_remittances: UnmatchedRemittances::new(),
+            ancestors: AncestorRun::default(),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{
-    AccountId, Head, Header, HeaderBody, MAX_LOCKED_HEADERS, PaymentProof, Receipt,
+    AccountId, CertifiedRows, Head, Header, HeaderBody, MAX_LOCKED_HEADERS, PaymentProof, Receipt,
     RemittanceProof, Totals,
 };
 
@@ -74,6 +74,24 @@ pub(super) fn create_uncertified_receipt_key(payer: AccountId, index: u64) -> Ve
 /// Returns the key of a [`HistoryBody::LockedChain`] that ends at `index`.
 pub(super) fn create_locked_chain_key(payer: AccountId, index: u64) -> Vec<u8> {
     [&b"w"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
+}
+
+/// Returns the key of a [`HistoryBody::CertifiedRows`].
+pub(super) fn create_rows_key(payer: AccountId, index: u64) -> Vec<u8> {
+    [&b"y"[..], &payer.to_key_bytes(), &index.to_be_bytes()].concat()
+}
+
+/// Returns the rows of the batch of `payer` at `index`, if the member has kept them.
+pub(crate) fn find_certified_rows(
+    history: &mut dyn HistoryStore,
+    payer: AccountId,
+    index: u64,
+) -> io::Result<Option<CertifiedRows>> {
+    let Some(start) = history.find(&create_rows_key(payer, index))? else { return Ok(None) };
+    Ok(match &history.read(start)?.0.body {
+        HistoryBody::CertifiedRows(rows) => Some(CertifiedRows::clone(rows)),
+        _ => None,
+    })
 }
 
 /// Returns the heads of the ancestors of the unverified `head` that were the member's locks, oldest first.

@@ -66,6 +66,14 @@ impl Job {
             }
             Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
+            // One scan has queries about several payers.
+            Self::Feed(FeedJob::AnswerRowQuery { payer, .. }) => {
+                (peer, 160 + payer.0 as u8 % 8, None)
+            }
+            Self::Feed(FeedJob::MatchBareReceipts(receipts)) => {
+                (peer, 168 + receipts.first().map_or(0, |it| it.payer().0 as u8 % 8), None)
+            }
+            Self::Feed(FeedJob::AnswerAncestorQuery(_)) => (peer, 29, None),
         }
     }
 
@@ -91,6 +99,9 @@ impl Job {
             Self::CatchUp(CatchUpJob::ContinueUpdate(update)) => update.byte_count,
             Self::CatchUp(CatchUpJob::ApplyLockReport(report)) => get_encoded_size(report),
             Self::Feed(FeedJob::AnswerReceiptQuery(query)) => get_encoded_size(query),
+            Self::Feed(FeedJob::AnswerRowQuery { indexes, .. }) => get_encoded_size(indexes),
+            Self::Feed(FeedJob::MatchBareReceipts(receipts)) => get_encoded_size(receipts),
+            Self::Feed(FeedJob::AnswerAncestorQuery(query)) => get_encoded_size(query),
             Self::Feed(FeedJob::CheckReceiptPage(page)) => get_encoded_size(page),
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => get_encoded_size(page.get_page()),
             Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
@@ -105,6 +116,8 @@ impl Job {
             | Self::CatchUp(CatchUpJob::ApplyLockReport(_)) => 1,
             Self::CatchUp(CatchUpJob::AnswerCutRequest(_))
             | Self::Feed(FeedJob::AnswerReceiptQuery(_))
+            | Self::Feed(FeedJob::AnswerRowQuery { .. } | FeedJob::MatchBareReceipts(_))
+            | Self::Feed(FeedJob::AnswerAncestorQuery(_))
             | Self::SendBundle(_) => 8,
             Self::Feed(FeedJob::CheckReceiptPage(_))
             | Self::Feed(FeedJob::AnswerSealQuery { .. })
@@ -151,6 +164,11 @@ impl JobQueue {
             running_check_count: 0,
             busy_until_ms: 0,
         }
+    }
+
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.answer_bytes.add_accounts(account_count);
+        self.queued_bytes.add_accounts(account_count);
     }
 
     /// Divides the spare rate by [`BUSY_COST_FACTOR`] until `until_ms`.

@@ -24,6 +24,10 @@ impl Leader {
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
         self.set_round_trips(round_trips_ms);
         let step = &mut self.step;
+        // The other members have the previous leader's report, and a broadcast would delay the catch-up.
+        if self.catch_up.cut_sync.is_takeover_recent(step.now_ms()) {
+            return self.aggregation.report_busy(step);
+        }
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
         let requests = &self.catch_up.cut_sync.requests;
@@ -37,12 +41,13 @@ impl Leader {
         if pacemaker.is_ticking(step.now_ms())
             && ranking.iter_usable(step).nth(1) == Some(step.member)
         {
-            aggregator.delegation.update_collectors(step, &ranking.topology);
+            aggregator.delegation.prepare_turn(step, &ranking.topology);
         }
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_count() - 1,
             is_overloaded: requests.is_overloaded(),
             is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms()),
+            is_cpu_bound: self.aggregation.pacemaker.get_wave(step.now_ms()).is_some(),
             is_turn_near: self
                 .aggregation
                 .ranking
@@ -63,8 +68,15 @@ impl Leader {
         }
     }
 
-    /// Gives a newly connected `peer` the report that it has missed.
+    pub fn handle_idle_cpu(&mut self, idle_percent: u8) {
+        self.aggregation.handle_idle_cpu(&mut self.step, idle_percent);
+    }
+
+    /// Gives a newly connected `peer` the report that it has missed, and any resignation.
     pub(super) fn resend_link_report(&mut self, peer: AccountId) {
+        if let Some(until_turn) = self.aggregation.ranking.find_own_resignation(&self.step) {
+            self.step.send(peer, AggregationMessage::Resign { until_turn });
+        }
         if let Some(report) =
             self.aggregation.ranking.topology.get_report(self.step.member).cloned()
         {

@@ -57,8 +57,10 @@ impl<H: HistoryStore> Node<H> {
                 register,
                 latest_header,
             } => {
+                let may_be_unbonded = self.may_miss_unbonding();
                 let caller = &mut self.witness_caller;
                 if caller.is_witness(from, committee_version)
+                    && !may_be_unbonded
                     && let Some(quorum) = caller.handle_reply(from, request, is_complete, register)
                 {
                     self.replica.handle_witness_quorum(self.now, quorum);
@@ -80,6 +82,21 @@ impl<H: HistoryStore> Node<H> {
             FailoverMessage::Pong(_) => {}
         }
         Ok(())
+    }
+
+    /// Returns whether the latest view is so old that the keys of its committee may be unbonded. They could then
+    /// deny a sibling's record. Such a node applies no certificate either, so it loses nothing by not taking over.
+    ///
+    /// After the loss of both copies of the ledger, the node cannot replace a discarded view by itself. It must
+    /// lead, or else the pairs that need it as a witness never start.
+    fn may_miss_unbonding(&self) -> bool {
+        let parameters = self.membership.config.genesis().parameters;
+        let window_ms =
+            parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
+        // A node without any block has no log with which it could take over.
+        self.get_latest_ledger_view().height > 0
+            && self.get_block_age_ms() >= window_ms
+            && !self.ledger_health.is_view_discarded
     }
 
     pub(super) fn handle_witness_message(&mut self, from: ReplicaId, message: WitnessMessage) {

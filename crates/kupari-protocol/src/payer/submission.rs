@@ -3,12 +3,14 @@
 //! A payer stays with one aggregator, and resends its window when it moves. If a batch is late, the
 //! payer moves to the next one in the ranking, and also submits to the owner of each backup slot until
 //! that batch is certified. So further bad aggregators cost a batch one slot each, and not a timeout.
+//! The owner that certifies it then [substitutes](crate::aggregation::ranking) for the primary.
 //! If that fails too, the payer collects its own quorum, which no f members can prevent.
 
 use std::sync::Arc;
 
 use kupari_types::{AccountId, Batch, Header};
 
+use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::pacemaker::ticks::{TickReport, TickTracker};
@@ -26,14 +28,25 @@ const OVERLOADED_SOLO_PERIOD: u32 = 4;
 const BUSY_PRIMARY_FACTOR: u64 = 2;
 const BUSY_BACKUP_FACTOR: u64 = 3;
 
+/// A slow aggregator sends few bundles. One that certifies this many without a batch is censoring it.
+const CENSORED_SKIP_COUNT: u32 = 3;
+
 /// The aggregator that has the outstanding batches.
 struct Primary {
     aggregator: AccountId,
     since_ms: u64,
     /// The time of its latest message as an aggregator.
     heard_ms: u64,
-    /// The index and the build time of each batch that went to it first, until it has answered.
+    /// The certified bundles that it has started without the first outstanding batch, although it had that.
+    skip_count: u32,
+    /// The index and the send time of each batch that went to it first, until it has answered.
     unanswered: Vec<(u64, u64)>,
+}
+
+impl Primary {
+    fn is_censoring(&self) -> bool {
+        self.skip_count >= CENSORED_SKIP_COUNT
+    }
 }
 
 /// The attempts beside the primary to get a late batch certified.
@@ -43,8 +56,10 @@ struct Backup {
     started_ms: u64,
     /// On the ledger's clock.
     slot_start_ms: Option<u64>,
-    /// No slot is used before this.
+    /// No slot is used before this, unless `unanswered` times out.
     first_slot_ms: u64,
+    /// The primary when they began, and by when it must show that it works. `None` once it has.
+    unanswered: Option<(AccountId, u64)>,
     solo_round_ms: u64,
     solo_round_count: u32,
 }
@@ -124,14 +139,19 @@ impl Submitter {
             return is_wave_start || is_overdue;
         }
 
+        if !self.batches.is_empty()
+            && !step.poll_deadline(self.built_ms + pacemaker.get_overlap_delay_ms())
+        {
+            return false;
+        }
         let build_ms = *self.build_ms.get_or_insert_with(|| {
             let interval_ms = pacemaker.get_interval_ms();
             // Each slot's bundle repeats all uncertified batches, so fewer are built meanwhile.
             if self.backup.is_some() {
                 return self.built_ms + 2 * interval_ms;
             }
-            let earliest_ms = (now_ms + 1).max(self.built_ms + interval_ms / 3);
-            self.ticks.find_build_time_ms(earliest_ms).unwrap_or(self.built_ms + interval_ms)
+            let timed_ms = self.ticks.find_build_time_ms(now_ms, self.built_ms + interval_ms / 3);
+            timed_ms.unwrap_or(self.built_ms + interval_ms)
         });
         let is_due = is_idle || step.poll_deadline(build_ms);
         if is_due {
@@ -160,12 +180,13 @@ impl Submitter {
         let due_ms = self.due_ms.take();
         if let Some(due_ms) = due_ms {
             step.stage_times.add_time("signing", step.now_ms() - due_ms);
+            self.ticks.handle_signing(step.now_ms() - due_ms);
         }
         self.built_ms = due_ms.unwrap_or(step.now_ms());
         if let Some(primary) = &mut self.primary {
             let first_index = self.batches.first().unwrap_or(&batch).header().index;
             primary.unanswered.retain(|&(index, _)| index >= first_index);
-            primary.unanswered.extend(due_ms.map(|due_ms| (batch.header().index, due_ms)));
+            primary.unanswered.extend(due_ms.map(|_| (batch.header().index, step.now_ms())));
             step.send(primary.aggregator, AggregationMessage::Submit(batch.clone()));
         }
         self.batches.push(batch);
@@ -178,6 +199,30 @@ impl Submitter {
         if let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator) {
             primary.heard_ms = now_ms;
         }
+        if let Some(backup) = &mut self.backup {
+            backup.unanswered.take_if(|&mut (awaited, _)| awaited == aggregator);
+        }
+    }
+
+    /// Notes that a bundle, which arrived from `aggregator` at `received_ms`, is certified and applied.
+    pub fn handle_certified_bundle(
+        &mut self,
+        now_ms: u64,
+        pacemaker: &Pacemaker,
+        aggregator: AccountId,
+        received_ms: u64,
+    ) {
+        self.handle_aggregator_progress(now_ms, aggregator);
+        // A large batch may wait for its payer's share of bytes.
+        if let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator)
+            && self.batches.first().is_some_and(|batch| {
+                batch.estimate_size() as u64 <= BUNDLE_BYTE_LIMITS.reserved_burst
+            })
+            && received_ms
+                >= self.submitted_times_ms[0].max(primary.since_ms) + pacemaker.get_round_ms()
+        {
+            primary.skip_count += 1;
+        }
     }
 
     /// Takes the answer of `aggregator` to the batch at `index`.
@@ -189,14 +234,14 @@ impl Submitter {
         index: u64,
         report: TickReport,
     ) {
+        self.handle_aggregator_progress(now_ms, aggregator);
         let Some(primary) = self.primary.as_mut().filter(|it| it.aggregator == aggregator) else {
             return;
         };
-        primary.heard_ms = now_ms;
-        if let Some((_, built_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next()
+        if let Some((_, sent_ms)) = primary.unanswered.extract_if(.., |it| it.0 == index).next()
             && self.timed_aggregator == Some(aggregator)
         {
-            self.ticks.handle_report(now_ms, built_ms, report, 2 * pacemaker.get_interval_ms());
+            self.ticks.handle_report(now_ms, sent_ms, report, 2 * pacemaker.get_interval_ms());
             // The new phase applies to the next batch, unless that is about to be built.
             self.build_ms.take_if(|build_ms| *build_ms > now_ms + pacemaker.get_interval_ms() / 4);
         }
@@ -226,18 +271,21 @@ impl Submitter {
             (self.primary, self.backup) = (None, None);
             return;
         }
-        let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking);
-        // An aggregator whose turn has ended still bundles what it has.
+        let is_busy = self.poll_primary_busy(step, pacemaker, ranking);
+        let is_primary_late = self.poll_primary_timeout(step, pacemaker, ranking, is_busy);
+        // An aggregator whose turn has ended still bundles what it has. On shared cores, that would delay the next one.
         let is_handover = |primary: &Primary| {
-            self.backup.is_none() && ranking.is_likely_primary(step, primary.aggregator)
+            self.backup.is_none()
+                && pacemaker.get_shared_wave(now_ms).is_none()
+                && ranking.is_likely_primary(step, primary.aggregator)
         };
         if !self.primary.as_ref().is_some_and(is_handover) {
             self.follow_ranking(step, ranking);
         }
         let timeout_ms = pacemaker.get_timeout_ms();
-        let is_backup_due = match step.poll_deadline(self.get_serving_until_ms(pacemaker)) {
-            true => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
-            false => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
+        let is_backup_due = match is_busy {
+            true => step.poll_deadline(self.waiting_since_ms + BUSY_BACKUP_FACTOR * timeout_ms),
+            false => is_primary_late || step.poll_deadline(self.submitted_times_ms[0] + timeout_ms),
         };
         if self.backup.is_none() && is_backup_due {
             self.backup = self.batches.last().map(|last| Backup {
@@ -245,6 +293,9 @@ impl Submitter {
                 started_ms: now_ms,
                 slot_start_ms: None,
                 first_slot_ms: now_ms + pacemaker.get_first_slot_delay_ms(now_ms),
+                unanswered: (self.primary.as_ref())
+                    .filter(|primary| primary.heard_ms == 0)
+                    .map(|it| (it.aggregator, now_ms + pacemaker.get_answer_timeout_ms(now_ms))),
                 solo_round_ms: now_ms + pacemaker.get_solo_round_delay_ms(0),
                 solo_round_count: 0,
             });
@@ -274,15 +325,23 @@ impl Submitter {
         for submitted_ms in self.submitted_times_ms.drain(..decided_count) {
             step.stage_times.add_time("certification", step.now_ms() - submitted_ms);
         }
+        self.primary.iter_mut().for_each(|primary| primary.skip_count = 0);
     }
 
-    /// Returns until when the primary counts as slow instead of faulty: longer after the latest large certificate
-    /// if it still sends bundles.
-    fn get_serving_until_ms(&self, pacemaker: &Pacemaker) -> u64 {
+    /// Returns whether the primary counts as slow instead of faulty. It does for a while after the latest large
+    /// certificate, and for longer if it still sends bundles.
+    fn poll_primary_busy(&self, step: &mut Step, pacemaker: &Pacemaker, ranking: &Ranking) -> bool {
+        let is_suspect =
+            |it: &Primary| it.is_censoring() || ranking.is_on_probation(step, it.aggregator);
+        if self.primary.as_ref().is_some_and(is_suspect) {
+            return false;
+        }
         let heard_ms = self.primary.as_ref().map_or(0, |primary| primary.heard_ms);
         let until_ms = pacemaker.get_serving_until_ms();
-        (heard_ms + pacemaker.get_silence_timeout_ms())
-            .clamp(until_ms, until_ms + pacemaker.get_timeout_ms())
+        !step.poll_deadline(
+            (heard_ms + pacemaker.get_silence_timeout_ms())
+                .clamp(until_ms, until_ms + pacemaker.get_timeout_ms()),
+        )
     }
 
     /// Leaves the primary and returns true, if it is silent or has had the first batch for too long.
@@ -291,15 +350,16 @@ impl Submitter {
         step: &mut Step,
         pacemaker: &Pacemaker,
         ranking: &mut Ranking,
+        is_busy: bool,
     ) -> bool {
         let Some(primary) = &self.primary else { return false };
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
-        let is_busy = !step.poll_deadline(self.get_serving_until_ms(pacemaker));
+        let heard_ms = if primary.is_censoring() { 0 } else { primary.heard_ms };
         let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
         // An aggregator on a timer bundles at every tick, but one that runs in waves is silent between them.
         let silence_factor = if pacemaker.get_wave(step.now_ms()).is_some() { factor } else { 1 };
         let silence_ms =
-            sent_ms.max(primary.heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
+            sent_ms.max(heard_ms) + silence_factor * pacemaker.get_silence_timeout_ms();
         // In an outage every aggregator is late, and all payers resend their windows to each.
         let backoff_ms = self.backup.as_ref().map_or(0, |backup| {
             pacemaker.get_retry_backoff_ms(sent_ms.saturating_sub(backup.started_ms))
@@ -308,7 +368,8 @@ impl Submitter {
             silence_ms.min(sent_ms + factor * pacemaker.get_timeout_ms()) + backoff_ms,
         );
         if is_late {
-            ranking.mark_late(step, primary.aggregator);
+            let censorship_ms = u64::from(primary.is_censoring()) * pacemaker.get_timeout_ms();
+            ranking.mark_late(step, primary.aggregator, censorship_ms);
             self.primary = None;
         }
         is_late
@@ -322,6 +383,7 @@ impl Submitter {
                 aggregator,
                 since_ms: step.now_ms(),
                 heard_ms: 0,
+                skip_count: 0,
                 unanswered: Vec::new(),
             };
             // After a handover, the new aggregator has locked what the payer has.
@@ -346,10 +408,14 @@ impl Submitter {
         let time_ms = ranking.get_time_ms(step);
         let slot_start_ms = time_ms - time_ms % slot_ms;
         step.schedule(slot_ms - time_ms % slot_ms);
-        // After that many slots the aggregators are not the cause, and a thin link must be able to drain.
-        let is_useful = slot_ms < MAX_SLOT_MS && !pacemaker.is_overloaded();
+        // A thin link must be able to drain.
+        let is_useful =
+            !pacemaker.is_overloaded() && (slot_ms < MAX_SLOT_MS || !pacemaker.is_congested());
         // Every aggregator that has the proof excludes such a payer.
         let is_excluded = chain.has_conflicting_headers(step, step.member);
+        if backup.unanswered.take_if(|&mut (_, due_ms)| step.poll_deadline(due_ms)).is_some() {
+            backup.first_slot_ms = step.now_ms();
+        }
         if step.poll_deadline(backup.first_slot_ms)
             && backup.slot_start_ms.replace(slot_start_ms) != Some(slot_start_ms)
             && !is_excluded

@@ -116,7 +116,8 @@ mod tests {
     use kupari_types::{AccountId, Remittance};
 
     use super::*;
-    use crate::api::{AtomicGroup, MissingRange, PaymentRequest};
+    use crate::api::{AtomicGroup, HoldReason, MissingRange, PaymentRequest};
+    use crate::chain::record::ChainRecord;
     use crate::feed::record::FeedRecord;
     use crate::history::{AcceptedPayment, HistoryBody};
     use crate::message::Direction::Outgoing;
@@ -136,6 +137,21 @@ mod tests {
         step.record(PaymentsRecord::Accept((0..2).map(create_row).collect()));
         (0..2).for_each(|index| step.record(PaymentsRecord::ConfirmPayment(index)));
         decide_failure(step, 0, Failure::Cancelled);
+    }
+
+    #[test]
+    fn cancelled_group_waits_on_the_recovery_while_another_payee_has_not_answered() {
+        let network = TestNetwork::new(4, 100);
+        let mut step = Step::from_test_network(&network);
+        let mut cut = step.state().cut().clone();
+        network.pay(&mut cut, step.member, &[]);
+        network.pay(&mut cut, step.member, &[(AccountId(3), 5)]);
+        step.record(ChainRecord::create_advance(Vec::from_iter(cut.get_entry(step.member)), &[]));
+        cancel_group(&mut step);
+        let (holds, request) =
+            (step.state().get_holds(), &step.state().outbox().queue()[&0].request);
+        assert_eq!(holds.find_reason(0, request), None);
+        assert_eq!(holds.find_shown_reason(0, request), Some(HoldReason::Recovery));
     }
 
     #[test]

@@ -41,12 +41,14 @@ impl Voter<'_> {
 
     /// Returns whether the member could endorse every open account, and report on a handover.
     pub fn is_ready(&self) -> bool {
-        self.get_blocker().is_none()
-            && (self.abstention.is_none()
-                || self
-                    .view
-                    .iter_accounts()
-                    .all(|(payer, _)| self.is_chain_closed(payer) || !self.abstains_on(payer)))
+        self.get_blocker().is_none() && self.iter_abstained_chains().next().is_none()
+    }
+
+    /// Iterates over the accounts on which the member abstains, unless their last seal has ended.
+    pub fn iter_abstained_chains(&self) -> impl Iterator<Item = AccountId> {
+        let accounts = self.abstention.into_iter().flat_map(|_| self.view.iter_accounts());
+        let payers = accounts.map(|(payer, _)| payer);
+        payers.filter(|&payer| !self.is_chain_closed(payer) && self.abstains_on(payer))
     }
 
     /// Returns the marks, if the member has stopped signing the epochs before a handover and has

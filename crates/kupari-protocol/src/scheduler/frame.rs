@@ -5,8 +5,8 @@
 //! | Tag | Frame | The `u32` | Then |
 //! |---|---|---|---|
 //! | 0, 1, 2 | A chunk of that [`Class`] | The unsent bytes of its message | At most [`CHUNK_BYTES`] of them |
-//! | 3 | A ping | A random token | |
-//! | 4 | An acknowledgement | The token of the latest ping | |
+//! | 3 | A ping | A random token of 20 bits | |
+//! | 4 | An acknowledgement | 12 bits for the milliseconds for which the latest ping has waited at its receiver, and its token | |
 
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ pub const FRAME_HEADER_BYTES: usize = 5;
 pub const CHUNK_BYTES: usize = (8 << 10) - FRAME_HEADER_BYTES;
 const PING_TAG: u8 = 3;
 const ACK_TAG: u8 = 4;
+const TOKEN_BITS: u32 = 20;
+pub(super) const TOKEN_MASK: u32 = (1 << TOKEN_BITS) - 1;
 
 /// The priority of a message, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,18 +87,18 @@ pub enum Frame<Payload> {
 pub enum FrameHeader {
     Chunk { class: Class, remaining_bytes: u32 },
     Ping(u32),
-    Ack(u32),
+    Ack { token: u32, wait_ms: u64 },
 }
 
 impl<Payload> Frame<Payload> {
-    /// Returns the header of the frame.
+    /// Returns the header of the frame. That of an acknowledgement has a `wait_ms` of 0.
     pub fn get_header(&self) -> FrameHeader {
         match *self {
             Self::Chunk { class, ref range, message_bytes, .. } => {
                 FrameHeader::Chunk { class, remaining_bytes: (message_bytes - range.start) as u32 }
             }
             Self::Ping(token) => FrameHeader::Ping(token),
-            Self::Ack(token) => FrameHeader::Ack(token),
+            Self::Ack(token) => FrameHeader::Ack { token, wait_ms: 0 },
         }
     }
 
@@ -115,7 +117,10 @@ impl FrameHeader {
         let (tag, value) = match self {
             Self::Chunk { class, remaining_bytes } => (class as u8, remaining_bytes),
             Self::Ping(token) => (PING_TAG, token),
-            Self::Ack(token) => (ACK_TAG, token),
+            Self::Ack { token, wait_ms } => {
+                let wait_ms = wait_ms.min((u32::MAX >> TOKEN_BITS).into()) as u32;
+                (ACK_TAG, wait_ms << TOKEN_BITS | token & TOKEN_MASK)
+            }
         };
         let mut bytes = [tag; FRAME_HEADER_BYTES];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -127,7 +132,9 @@ impl FrameHeader {
         let value = u32::from_be_bytes(value);
         Some(match tag {
             PING_TAG => Self::Ping(value),
-            ACK_TAG => Self::Ack(value),
+            ACK_TAG => {
+                Self::Ack { token: value & TOKEN_MASK, wait_ms: (value >> TOKEN_BITS).into() }
+            }
             _ => Self::Chunk { class: *Class::ALL.get(usize::from(tag))?, remaining_bytes: value },
         })
     }

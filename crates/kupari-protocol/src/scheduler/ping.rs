@@ -4,7 +4,8 @@
 //! it retransmits with a backoff of many seconds. So a link that stays silent after a ping is closed,
 //! and dialed again. Silence is counted in ticks, so a node that was itself paused blames nobody.
 //!
-//! A token is random, so a peer can make a round trip look longer than it is, but never shorter.
+//! A token is random, so a peer can make a round trip look longer than it is. By claiming a [`HostDelay`] it can make
+//! it look shorter, but not shorter than the kernel has measured.
 
 use std::collections::VecDeque;
 
@@ -22,6 +23,9 @@ const MIN_PATH_CHANGE_MS: u64 = 20;
 /// The shortest round trip is remembered for one to two such periods, so a longer route is learned.
 const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
+/// A link that has been passive for this long was opened at a calm time, so one sample describes it. Further ones
+/// would be pings with every member while its new leader catches up.
+const MIN_CALM_PASSIVE_MS: u64 = 3_000;
 /// A passive link is pinged after this many times [`PingTiming::interval_ms`].
 const PASSIVE_INTERVAL_FACTOR: u64 = 2;
 
@@ -48,7 +52,16 @@ impl PingTiming {
     }
 }
 
-/// The round-trip times of one link, including the time that its ends take to answer.
+/// The part of a round trip that is not the network's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostDelay {
+    /// How long the ping and its acknowledgement have waited for their nodes to read them.
+    pub wait_ms: u64,
+    /// The least that remains of the round trip without that.
+    pub min_round_trip_ms: u64,
+}
+
+/// The round-trip times of one link, without the [`HostDelay`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoundTrip {
     /// The latest measurement.
@@ -89,6 +102,8 @@ pub(super) struct PingTracker {
     is_passive: bool,
     /// Whether nothing has arrived since some time before the link stopped being passive.
     is_unconfirmed: bool,
+    /// The time for which it has been passive in all.
+    passive_ms: u64,
     /// The repair bytes that the next ping covers, if one is due.
     due_ping: Option<usize>,
     due_ack: Option<u32>,
@@ -141,7 +156,7 @@ impl PingTracker {
 
     /// Returns whether a ping became overdue in the latest tick.
     pub fn has_become_overdue(&self) -> bool {
-        self.unanswered_ms == OVERDUE_MS && !self.is_passive
+        self.unanswered_ms == OVERDUE_MS && !self.is_passive && !self.is_unconfirmed
     }
 
     pub fn note_sent_message(&mut self) {
@@ -182,11 +197,23 @@ impl PingTracker {
     }
 
     /// Returns the repair bytes that `token` acknowledges, and the new measurement.
-    pub fn handle_ack(&mut self, now_ms: u64, token: u32) -> Option<(usize, RoundTrip)> {
+    pub fn handle_ack(
+        &mut self,
+        now_ms: u64,
+        token: u32,
+        host_delay: HostDelay,
+    ) -> Option<(usize, RoundTrip)> {
         let index = self.unanswered.iter().position(|ping| ping.token == token)?;
+        // This ping only tests the link, along with all others of a busy node.
+        let earlier = self.round_trip.filter(|_| self.is_unconfirmed);
         self.reset_silence();
-        let latest_ms = now_ms - self.unanswered[index].sent_ms;
+        let elapsed_ms = now_ms - self.unanswered[index].sent_ms;
+        let HostDelay { wait_ms, min_round_trip_ms } = host_delay;
+        let latest_ms = elapsed_ms.saturating_sub(wait_ms).max(min_round_trip_ms.min(elapsed_ms));
         let repair_bytes = self.unanswered.drain(..=index).map(|ping| ping.repair_bytes).sum();
+        if let Some(earlier) = earlier {
+            return Some((repair_bytes, earlier));
+        }
         let mut known_min_ms = self.round_trip.map(|round_trip| round_trip.min_ms);
         if now_ms >= self.period_end_ms {
             self.period_end_ms = now_ms + MIN_ROUND_TRIP_PERIOD_MS;
@@ -206,6 +233,7 @@ impl PingTracker {
     pub fn handle_tick(&mut self, timing: PingTiming) {
         self.silence_ms += TICK_MS;
         self.since_ping_ms += TICK_MS;
+        self.passive_ms += if self.is_passive { TICK_MS } else { 0 };
         let interval_ms =
             timing.interval_ms * if self.is_passive { PASSIVE_INTERVAL_FACTOR } else { 1 };
         // A ping that a full socket has not taken counts as unanswered.
@@ -224,7 +252,7 @@ impl PingTracker {
     }
 
     fn needs_confirmation(&self) -> bool {
-        self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT
+        self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT && self.passive_ms < MIN_CALM_PASSIVE_MS
             || self.round_trip.is_some_and(|RoundTrip { latest_ms, recent_min_ms, .. }| {
                 is_path_longer(latest_ms, recent_min_ms)
             })

@@ -60,7 +60,7 @@ impl Sender {
                 && arrival_ms <= self.now_ms
             {
                 self.acks.pop_first();
-                self.scheduler.handle_ack(self.now_ms, link, token);
+                self.scheduler.handle_ack(self.now_ms, link, token, HostDelay::default());
             }
             if self.now_ms.is_multiple_of(TICK_MS) {
                 self.dead_links.extend(self.scheduler.handle_tick(self.now_ms));
@@ -108,6 +108,18 @@ fn poll_chunk(scheduler: &mut SendScheduler<usize, u64>, now_ms: u64) -> Option<
         Frame::Chunk { payload, range, .. } => Some((payload, range.start)),
         Frame::Ping(_) | Frame::Ack(_) => None,
     })
+}
+
+#[test]
+fn round_trip_excludes_the_host_delay_but_not_what_the_kernel_has_measured() {
+    for (wait_ms, min_round_trip_ms, expected_ms) in [(0, 0, 300), (220, 0, 80), (4_000, 70, 70)] {
+        let mut scheduler = Sender::new(vec![None]).scheduler;
+        let Some(Frame::Ping(token)) = scheduler.poll_frame(0, 0) else { panic!("no ping") };
+        let header = FrameHeader::Ack { token, wait_ms };
+        assert_eq!(FrameHeader::from_bytes(header.to_bytes()), Some(header));
+        scheduler.handle_ack(300, 0, token, HostDelay { wait_ms, min_round_trip_ms });
+        assert_eq!(scheduler.get_round_trip(0).unwrap().latest_ms, expected_ms);
+    }
 }
 
 #[test]
@@ -230,7 +242,7 @@ fn silent_link_is_dead_after_the_timeout_unless_the_local_node_was_paused() {
 fn round_trip_follows_a_longer_route_and_ignores_a_guessed_token() {
     let mut sender = Sender::new(vec![Some(0)]);
     sender.run_for(1);
-    sender.scheduler.handle_ack(1, 0, 0);
+    sender.scheduler.handle_ack(1, 0, 0, HostDelay::default());
     sender.run_for(499);
     assert_eq!(sender.scheduler.get_round_trip(0).unwrap().min_ms, 80);
     sender.ack_delays_ms[0] = Some(100);
@@ -280,7 +292,7 @@ fn passive_link_is_not_surveyed_and_must_answer_within_a_second_once_it_is_neede
     scheduler.open_link(0, 0);
     scheduler.set_passive(0, true);
     let Some(Frame::Ping(token)) = scheduler.poll_frame(0, 0) else { panic!("expected a ping") };
-    scheduler.handle_ack(80, 0, token);
+    scheduler.handle_ack(80, 0, token, HostDelay::default());
     let mut times_ms = (1..).map(|tick| tick * TICK_MS);
     for now_ms in times_ms.by_ref().take_while(|&now_ms| now_ms < 2 * timing.interval_ms) {
         assert!(scheduler.handle_tick(now_ms).is_empty());

@@ -14,13 +14,19 @@ impl InvalidData {
     pub const WRONG_LIST_LENGTH: Self = Self("list does not have one item per member");
     pub const WRONG_DISTANCE_COUNT: Self = Self("link report without one distance per member");
     pub const WRONG_RELAY_TASK: Self = Self("relay task does not match its notice");
+    pub const MALFORMED_AUDIT: Self = Self("audit with too many headers or an unknown payer");
+    pub const UNKNOWN_HEADER_PAYER: Self = Self("header of an unknown payer");
+    pub const UNORDERED_BUNDLE: Self = Self("bundle is not in order of payer and index");
     /// An honest peer causes these while it knows of another number of accounts.
-    pub const ACCOUNT_COUNT_ERRORS: [Self; 5] = [
+    pub const ACCOUNT_COUNT_ERRORS: [Self; 8] = [
         Self::UNKNOWN_PAYERS,
         Self::UNKNOWN_COLLECTOR,
         Self::WRONG_LIST_LENGTH,
         Self::WRONG_DISTANCE_COUNT,
         Self::WRONG_RELAY_TASK,
+        Self::MALFORMED_AUDIT,
+        Self::UNKNOWN_HEADER_PAYER,
+        Self::UNORDERED_BUNDLE,
     ];
     /// A certificate of an epoch that this member has yet to see. Its sender may be honest, and is not ignored.
     pub const UNKNOWN_EPOCH: Self = Self("certificate of an unknown epoch");

@@ -12,6 +12,8 @@ use kupari_types::{Membership, Time};
 const SAMPLE_COUNT: usize = 4;
 /// The assumed upper bound on the delivery time of the best sample.
 const MAX_DELIVERY_MS: u64 = 500;
+/// The same if the members' clocks show that it took longer.
+const MAX_LATE_DELIVERY_MS: u64 = 5_000;
 
 #[derive(Clone)]
 pub(crate) struct LedgerClock {
@@ -41,11 +43,14 @@ impl LedgerClock {
     }
 
     /// Returns the time nearest to `unix_ms` that the ledger's clock could show at `monotonic_ms`.
-    pub fn clamp_time(&self, monotonic_ms: u64, unix_ms: u64) -> u64 {
+    /// The members' clocks agree that `passed_ms` has passed. An overloaded member gets all blocks late, and would
+    /// otherwise take each turn seconds after the others.
+    pub fn clamp_time(&self, monotonic_ms: u64, unix_ms: u64, passed_ms: u64) -> u64 {
         let extrapolate = |sample: &Time| sample.unix_ms + (monotonic_ms - sample.monotonic_ms);
         let Some(earliest_ms) = self.samples.iter().map(extrapolate).max() else { return unix_ms };
         // The first block that a process fetches can be a whole interval old.
         let age_ms = if self.samples.len() == 1 { self.block_interval_ms } else { 0 };
+        let age_ms = age_ms.max(passed_ms.saturating_sub(earliest_ms).min(MAX_LATE_DELIVERY_MS));
         unix_ms.clamp(earliest_ms, earliest_ms + age_ms + MAX_DELIVERY_MS)
     }
 }
@@ -58,7 +63,7 @@ mod tests {
     fn bounds_narrow_with_the_second_block_and_ignore_a_late_one() {
         let mut clock = LedgerClock { block_interval_ms: 30_000, samples: VecDeque::new() };
         let get_bounds = |clock: &LedgerClock, now_ms| {
-            [0, 900_000].map(|time_ms| clock.clamp_time(now_ms, time_ms))
+            [0, 900_000].map(|time_ms| clock.clamp_time(now_ms, time_ms, 0))
         };
         assert_eq!(get_bounds(&clock, 0), [0, 900_000]);
         clock.handle_block(0, 100_000);
@@ -67,5 +72,8 @@ mod tests {
         assert_eq!(get_bounds(&clock, 11_000), [131_000, 131_500]);
         clock.handle_block(60_000, 160_000);
         assert_eq!(get_bounds(&clock, 60_000), [180_000, 180_500]);
+        for (passed_ms, expected_ms) in [(182_000, 182_500), (u64::MAX, 185_500)] {
+            assert_eq!(clock.clamp_time(60_000, 900_000, passed_ms), expected_ms);
+        }
     }
 }

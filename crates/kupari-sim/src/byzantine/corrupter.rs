@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_protocol::PeerMessage;
+use kupari_protocol::history::HistoryStore;
 use kupari_protocol::message::ClockMessage;
 use kupari_protocol::message::{
     AggregationMessage, Bundle, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality,
     Objection,
 };
+use kupari_protocol::{Node, PeerMessage};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
@@ -76,6 +77,8 @@ pub struct Corrupter<'a, R> {
     pub sender: AccountId,
     /// The member that the message is for.
     pub recipient: AccountId,
+    /// The honest member that has the current or the next turn as aggregator.
+    pub honest_primary: Option<AccountId>,
     /// What the member does.
     pub behaviors: &'a [Behavior],
     /// All Byzantine members.
@@ -176,8 +179,8 @@ impl<R: Rng> Corrupter<'_, R> {
 
     fn is_withheld(&self, behavior: Behavior, message: &PeerMessage) -> bool {
         use AggregationMessage::{
-            Bundle, BundleNotice, CollectedCertificate, Collectors, Endorse, Reduce, RelayedBundle,
-            RelayedNotice, RepairShards, Shard, Submit,
+            Bundle, BundleNotice, CollectedCertificate, Collectors, Endorse, PartialSum, Reduce,
+            RelayedBundle, RelayedNotice, RepairShards, Shard, Submit,
         };
         use Behavior::{
             DelayCertificates, HideParents, LockAtHalf, ServeMinority, WithholdService,
@@ -187,7 +190,7 @@ impl<R: Rng> Corrupter<'_, R> {
             let is_repair = matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(_)));
             return is_honest_recipient && behavior == WithholdService && is_repair;
         };
-        let is_proposal = matches!(aggregation, Bundle(_) | BundleNotice(..) | Reduce { .. });
+        let is_proposal = matches!(aggregation, Bundle(_) | Reduce { .. });
         let is_in_minority = || {
             let accomplice_count =
                 self.coalition.iter().take_while(|&it| it < self.recipient).count();
@@ -202,11 +205,21 @@ impl<R: Rng> Corrupter<'_, R> {
                     | RelayedNotice(_)
                     | RepairShards { .. }
                     | RelayedBundle(_)
+                    | PartialSum(_)
                     | CollectedCertificate { .. },
                 ) => true,
+                // The bundle goes out whole, and relays would show it to everybody.
+                (ServeMinority | LockAtHalf | HideParents, BundleNotice(..)) => true,
                 // An honest collector would publish the certificate.
                 (DelayCertificates | ServeMinority | LockAtHalf | HideParents, Collectors(_)) => {
                     true
+                }
+                (HideParents, _) if is_proposal && Some(self.recipient) == self.honest_primary => {
+                    false
+                }
+                (HideParents, _) if is_certificate(message) => {
+                    Some(self.recipient) != self.honest_primary
+                        && (self.sender.0 % 2 == 1 || !is_in_minority())
                 }
                 (ServeMinority | HideParents, _) if is_proposal || is_certificate(message) => {
                     !is_in_minority()
@@ -311,6 +324,7 @@ impl<R: Rng> Corrupter<'_, R> {
         match message {
             // A part of a solvent cut need not be solvent.
             PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) => {
+                update.unpack_batches().expect("the node has packed them");
                 update.entries.retain(|_| rng.random());
                 update.batches.retain(|_| rng.random());
             }
@@ -352,6 +366,33 @@ impl<R: Rng> Corrupter<'_, R> {
 
 fn is_certificate(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. }))
+}
+
+/// Sends a member's bundles whole, if its behaviors need them to reach some honest members. The accomplices
+/// would not relay their shards to those.
+#[derive(Default)]
+pub struct RelayBypass {
+    latest_digest: Digest,
+}
+
+impl RelayBypass {
+    /// Returns the bundle that `message` is the first to announce, which the caller broadcasts too.
+    pub fn find_bundle<H: HistoryStore>(
+        &mut self,
+        node: &Node<H>,
+        behaviors: &[Behavior],
+        message: &PeerMessage,
+    ) -> Option<PeerMessage> {
+        use Behavior::{HideParents, LockAtHalf, ServeMinority};
+        let PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)) = message else {
+            return None;
+        };
+        let is_needed =
+            behaviors.iter().any(|it| matches!(it, HideParents | LockAtHalf | ServeMinority))
+                && std::mem::replace(&mut self.latest_digest, notice.digest) != notice.digest;
+        let bundle = node.find_relayed_bundle(&notice.digest).filter(|_| is_needed)?;
+        Some(AggregationMessage::Bundle(bundle.clone()).into())
+    }
 }
 
 /// Returns whether an aggregator with [`Behavior::Censor`] ignores `message`.

@@ -29,6 +29,7 @@ impl Simulation {
         let mut corrupter = Corrupter {
             sender: from,
             recipient: to,
+            honest_primary: None,
             behaviors: &self.config.members[from.index()].behaviors,
             coalition: &self.checker.byzantine,
             observations: &self.adversary.observations,

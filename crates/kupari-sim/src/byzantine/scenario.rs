@@ -1,5 +1,6 @@
 //! The attacks on finality, as the behaviors of f members. `docs/byzantine.md` has their results.
 
+use kupari_protocol::Tuning;
 use kupari_types::AccountId;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -8,6 +9,13 @@ use super::Behavior::{self, *};
 
 /// A primary, and the members that follow it in the ranking.
 const BAD_RUN_LENGTH: usize = 9;
+
+/// Iterates over the members of `ranking` in the order of their turns, from the one at `unix_ms`.
+pub fn iter_turns(ranking: &[AccountId], unix_ms: u64) -> impl Iterator<Item = AccountId> {
+    let turn = (unix_ms / Tuning::default().rotation_ms) as usize;
+    let (earlier, later) = ranking.split_at(turn % ranking.len());
+    later.iter().chain(earlier).copied()
+}
 
 /// An attack on the payments' finality.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -26,7 +34,7 @@ pub enum Scenario {
     HalfLocks,
     /// Each payer in turn submits a header that conflicts with a lock of two endorsers.
     Equivocators,
-    /// Payers submit batches whose certified parents half of the honest members lack.
+    /// Payers submit batches whose certified parents half of the honest members lack, or all but the primary.
     HiddenParents,
     /// Members object to honest payers without proof, while others equivocate.
     FalseObjections,
@@ -46,18 +54,18 @@ impl Scenario {
         if self == Self::Crash { fault_tolerance.min(2) } else { fault_tolerance }
     }
 
-    /// Returns the members that become Byzantine, first those with the hostile turns and then random ones
-    /// that `is_preferred`. `ranking` starts with the current turn.
+    /// Returns the members that become Byzantine, first those with the hostile turns and then random ones.
+    /// In `Combined`, those are in the first two sites. `ranking` starts with the current turn.
     pub fn select_members(
         self,
         mut ranking: Vec<AccountId>,
-        is_preferred: impl Fn(AccountId) -> bool,
+        get_site: impl Fn(AccountId) -> usize,
         rng: &mut impl Rng,
     ) -> Vec<AccountId> {
         let hostile_turns = self.list_hostile_turns();
         let mut others = ranking.split_off(hostile_turns.len().min(ranking.len() * 2 / 3));
         others.shuffle(rng);
-        others.sort_by_key(|&member| !is_preferred(member));
+        others.sort_by_key(|&member| self == Self::Combined && get_site(member) >= 2);
         let first_turns =
             ranking.into_iter().zip(hostile_turns).filter(|&(_, is_hostile)| is_hostile);
         first_turns.map(|(member, _)| member).chain(others).collect()

@@ -73,9 +73,13 @@ impl Chains {
             .is_some_and(|headers| headers.contains(header))
     }
 
-    /// Returns whether a seal of `payer` has skipped `sequence`.
-    pub fn is_skipped_by_seal(&self, payer: AccountId, sequence: u64) -> bool {
-        let mut seals = self.headers[payer].values().flatten().filter(|it| it.is_seal());
+    /// Returns whether a seal that ended the generation of a frozen key of `payer` has skipped `sequence`.
+    pub fn is_skipped_by_freeze(&self, payer: AccountId, sequence: u64) -> bool {
+        let changes = self.membership.roster().key_changes().iter();
+        let freezes = changes.filter(|change| change.account == payer && change.keys.is_none());
+        let mut seals = self.headers[payer].values().flatten().filter(|header| {
+            header.is_seal() && freezes.clone().any(|it| it.generation == header.generation())
+        });
         seals.any(|seal| (seal.first_sequence..seal.next_sequence()).contains(&sequence))
     }
 

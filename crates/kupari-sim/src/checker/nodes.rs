@@ -105,6 +105,7 @@ impl Simulation {
         let host = &mut self.hosts[host_id];
         let (member, process) = (host.member, host.process.as_mut().expect("it has just run"));
         let status = process.node.get_status();
+        let banned_members = Vec::from_iter(process.node.iter_banned_members());
         let is_partial =
             status.replication.impairments.contains(&(host.replica, Impairment::PartialHistory));
         host.has_lost_writes &= !status.replication.is_voter;
@@ -118,8 +119,7 @@ impl Simulation {
         if !self.checker.is_honest(member) {
             return Ok(());
         }
-        if let Some(peer) = status.banned_members.iter().find(|&peer| self.checker.is_honest(peer))
-        {
+        if let Some(peer) = banned_members.into_iter().find(|&peer| self.checker.is_honest(peer)) {
             return Err(violation!(NodeContract, "member {member} banned honest member {peer}"));
         }
         require!(

@@ -1,9 +1,10 @@
-//! Keeps rollbacks within the fault model of `docs/architecture.md`.
+//! Keeps rollbacks within the fault model of `docs/fault-model.md`.
 
 use kupari_protocol::MemberState;
 use kupari_types::AccountId;
 
 use super::Checker;
+use crate::light::is_hostile;
 
 impl Checker {
     /// Returns whether `member` is honest and does not count toward f.
@@ -51,11 +52,20 @@ impl Checker {
     /// Stops counting `member` toward f if its committed `state` shows that it has found its
     /// rollback, and votes on every honest payer again.
     pub(super) fn check_recovery(&mut self, member: AccountId, state: &MemberState) {
-        let has_found = |&height: &u64| state.get_abstention_height() >= Some(height);
+        let has_found = |&height: &u64| match state.get_abstention_height() {
+            Some(abstention_height) => abstention_height >= height,
+            // A later handover has ended the abstention.
+            None => {
+                state.has_recovered() && state.ledger().governance.finished_handover_height > height
+            }
+        };
+        let is_honest = |payer: AccountId| !self.byzantine.contains(payer) && !is_hostile(payer);
+        let mut payers = state.ledger().iter_accounts().map(|(payer, _)| payer);
         if self.unrecovered.get(&member).is_some_and(has_found)
             && !self.equivocators.contains(member)
-            && !state.iter_abstained_payers().any(|payer| self.is_honest(payer))
+            && !payers.any(|payer| is_honest(payer) && state.abstains_on_active(payer))
         {
+            drop(payers);
             self.unrecovered.remove(&member);
         }
     }

@@ -180,15 +180,23 @@ impl Simulation {
                 _,
                 Err(RequestError::AtomicRow(
                     _,
-                    PaymentError::QueueFull
-                    | PaymentError::DailyLimit { .. }
-                    | PaymentError::UnverifiableRepeat,
+                    PaymentError::QueueFull | PaymentError::DailyLimit { .. },
                 )),
             ) => {}
+            (_, Err(RequestError::AtomicRow(_, PaymentError::UnverifiableRepeat))) => {
+                require!(!is_intact, Status, "member {member} has forgotten no id: {result:?}");
+            }
             (
                 CallKind::Payments(known),
-                Err(RequestError::AtomicRow(_, PaymentError::PayeeClosed)),
+                Err(RequestError::AtomicRow(row_index, PaymentError::PayeeClosed)),
             ) => {
+                let row = known.get(*row_index as usize);
+                let payee = row.map(|&(index, _)| client.payments[index].request.payee);
+                require!(
+                    self.ledger.view().iter_closed_accounts().any(|it| Some(it) == payee),
+                    Status,
+                    "member {member} answered {result:?}, but payee {payee:?} is not closed"
+                );
                 for &(index, _) in known {
                     client.payments[index].request.options.controls_mut().allows_closed_payee =
                         true;

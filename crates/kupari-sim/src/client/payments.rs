@@ -115,7 +115,7 @@ impl Simulation {
         let generation = self.ledger.view().get_account(member).generation;
         // A member whose key is frozen builds a batch without signing it.
         self.checker.has_signed_before_generation(member, sequence, generation)
-            || self.checker.chains.is_skipped_by_seal(member, sequence)
+            || self.checker.chains.is_skipped_by_freeze(member, sequence)
     }
 
     /// Returns the most advanced status of the payment at `index` that no rollback may have undone.
@@ -173,11 +173,9 @@ impl Simulation {
             let payment = &mut self.groups[group].client.payments[index];
             let view = match answer {
                 Ok(view) => view,
-                Err(
-                    PaymentError::QueueFull
-                    | PaymentError::DailyLimit { .. }
-                    | PaymentError::UnverifiableRepeat,
-                ) => None,
+                Err(PaymentError::QueueFull | PaymentError::DailyLimit { .. }) => None,
+                // Only a rollback makes a member forget ids.
+                Err(PaymentError::UnverifiableRepeat) if !is_intact => None,
                 Err(PaymentError::PayeeClosed)
                     if self
                         .ledger

@@ -4,19 +4,23 @@ use std::collections::BTreeMap;
 
 use kupari_protocol::api::{PaymentRequest, QueueRequest, Request};
 use kupari_protocol::message::AggregationMessage;
-use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
+use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{AccountId, MemberSet, Remittance};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::LoadSimulation;
-use crate::byzantine::{Behavior, Corrupter, Observations, Scenario, Spoiler, is_censored};
+use crate::byzantine::{
+    Behavior, Corrupter, Observations, RelayBypass, Scenario, Spoiler, is_censored, iter_turns,
+};
 use crate::crypto::{RecordingSigner, shift_endorsement};
 use crate::queue::EventQueue;
 use crate::simulation::START_UNIX_MS;
 
 /// Each Byzantine member acts once in this time, and pays and floods every few times.
 const ACTION_INTERVAL_MS: u64 = 100;
+const CONNECTION_PHASE_MS: u64 = 21_000;
+const READY_TIMEOUT_MS: u64 = 40_000;
 const MAX_CLOCK_ERROR_MS: i64 = 100;
 const MAX_OBSERVATION_COUNT: usize = 1_024;
 pub(super) const HOSTILE_ID_PREFIX: &str = "hostile-";
@@ -28,6 +32,7 @@ pub(super) struct LoadAdversary {
     ranking: Vec<AccountId>,
     spoilers: BTreeMap<usize, Spoiler>,
     observations: Observations,
+    relay_bypass: RelayBypass,
     /// With their senders and recipients.
     delayed_messages: EventQueue<([usize; 2], PeerMessage)>,
     /// The messages that each behavior made up, changed, delayed or dropped.
@@ -35,17 +40,16 @@ pub(super) struct LoadAdversary {
 }
 
 impl LoadSimulation {
-    /// Makes f members Byzantine for the next `duration_ms`. In `Combined`, they are in the first two sites.
+    /// Makes f members Byzantine for the next `duration_ms`.
     pub(super) fn start_attack(&mut self, scenario: Scenario, duration_ms: u64) {
         let ranking = rank_aggregators(&self.membership);
         let byzantine_count =
             scenario.get_byzantine_count(self.membership.committee.fault_tolerance());
-        let is_preferred = |it: AccountId| {
-            scenario != Scenario::Combined || self.links.shape.get_site(it.index()) < 2
-        };
+        let get_site = |member: AccountId| self.links.shape.get_site(member.index());
         let mut members =
-            scenario.select_members(self.list_in_turn_order(&ranking), is_preferred, &mut self.rng);
+            scenario.select_members(self.list_in_turn_order(&ranking), get_site, &mut self.rng);
         members.truncate(byzantine_count);
+        tracing::info!(?members, "these members are Byzantine");
         let behaviors = members
             .iter()
             .enumerate()
@@ -69,16 +73,35 @@ impl LoadSimulation {
             ranking,
             spoilers,
             observations: Observations::default(),
+            relay_bypass: RelayBypass::default(),
             delayed_messages: EventQueue::new(),
             attack_counts: BTreeMap::new(),
         });
     }
 
+    /// Connects the members of a new network one by one, during `scenario`. Returns the time from the last
+    /// connection until every honest member has opened its chain, or `None` after [`READY_TIMEOUT_MS`].
+    pub(super) fn start_under_attack(&mut self, scenario: Scenario) -> Option<u64> {
+        self.start_attack(scenario, READY_TIMEOUT_MS);
+        let member_count = self.members.len();
+        for last_index in 0..member_count {
+            self.set_connectivity(|_, second| second <= last_index);
+            self.run_for(CONNECTION_PHASE_MS / member_count as u64);
+        }
+        let (start_ms, coalition) = (self.now_ms, self.adversary.as_ref()?.coalition.clone());
+        while self.now_ms < start_ms + READY_TIMEOUT_MS {
+            if (0..).map(AccountId).zip(&self.members).all(|(id, member)| {
+                coalition.contains(id) || member.node.get_committed_state().cut().get_index(id) > 0
+            }) {
+                return Some(self.now_ms - start_ms);
+            }
+            self.run_for(ACTION_INTERVAL_MS);
+        }
+        None
+    }
+
     fn list_in_turn_order(&self, ranking: &[AccountId]) -> Vec<AccountId> {
-        let turn = (START_UNIX_MS + self.now_ms) / Tuning::default().rotation_ms;
-        let mut members = ranking.to_vec();
-        members.rotate_left(turn as usize % ranking.len());
-        members
+        iter_turns(ranking, START_UNIX_MS + self.now_ms).collect()
     }
 
     /// Returns what is sent now instead of `message`.
@@ -105,6 +128,8 @@ impl LoadSimulation {
         let mut corrupter = Corrupter {
             sender,
             recipient,
+            honest_primary: iter_turns(&adversary.ranking, START_UNIX_MS + self.now_ms)
+                .find(|&member| !adversary.coalition.contains(member)),
             behaviors,
             coalition: &adversary.coalition,
             observations: &adversary.observations,
@@ -125,6 +150,13 @@ impl LoadSimulation {
     /// Keeps the batches that any member submits, as the coalition learns them from bundles.
     pub(super) fn observe_message(&mut self, from: usize, message: &PeerMessage) {
         let Some(adversary) = &mut self.adversary else { return };
+        if let Some(behaviors) = adversary.behaviors.get(&from)
+            && let Some(bundle) =
+                adversary.relay_bypass.find_bundle(&self.members[from].node, behaviors, message)
+        {
+            let peers = (0..self.members.len()).filter(|&to| to != from);
+            return self.send_message(from, peers, &bundle);
+        }
         let PeerMessage::Aggregation(AggregationMessage::Submit(batch)) = message else { return };
         adversary.observations.add_message(message);
         adversary.observations.truncate(MAX_OBSERVATION_COUNT);

@@ -5,6 +5,7 @@ use kupari_types::MAX_LOCKED_HEADERS;
 use rand::{RngExt, SeedableRng};
 
 use super::LoadSimulation;
+use super::membership::MembershipChanges;
 use super::traffic::summarize_traffic;
 use crate::config::choose;
 use crate::links::{NetworkPreset, NetworkShape, Path};
@@ -12,6 +13,7 @@ use crate::report::require;
 use crate::{Config, Report, Scenario, SimulationRng, Violation};
 
 const WINDOW_MS: u64 = 10_000;
+const VANISH_SECOND: u32 = 4;
 /// The time after a disturbance from which finality must be normal, and after the load by which
 /// every payment must have arrived.
 const RECOVERY_MS: u64 = 5_000;
@@ -43,6 +45,18 @@ pub struct LoadOptions {
     /// Makes a third of the members Byzantine. Only the others get the load.
     #[arg(long, value_enum)]
     pub scenario: Option<Scenario>,
+    /// Has this many members join and as many leave, in turn. Each change takes about 35 s.
+    #[arg(long, default_value_t = 0, conflicts_with = "scenario")]
+    pub membership_changes: u8,
+    /// Gives these members three nodes, and lets their leaders vanish after 4 s. Member 0 is the busiest payer.
+    #[arg(long, value_delimiter = ',')]
+    pub vanish: Vec<usize>,
+    /// Starts the scenario with the network, and prints only how long that takes to become ready.
+    #[arg(long, requires = "scenario")]
+    pub readiness: bool,
+    /// Multiplies the modelled CPU time of every member.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub slowdown: u64,
     /// Also prints the finality, the aggregators and the traffic of each second.
     #[arg(long)]
     pub timeline: bool,
@@ -59,11 +73,21 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     };
     let mut config = Config::create_fault_free(options.seed, member_count);
     config.tuning.max_pending_batches = options.window.into();
-    let mut simulation = LoadSimulation::start(config, shape);
+    let mut simulation = match options.readiness {
+        true => LoadSimulation::new(config, shape),
+        false => LoadSimulation::start_with_trios(config, shape, &options.vanish),
+    };
+    simulation.members.iter_mut().for_each(|member| member.slowdown_factor = options.slowdown);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
     if let Some(scenario) = options.scenario {
+        if options.readiness {
+            let ready_ms = simulation.start_under_attack(scenario);
+            return vec![ready_ms.map_or("not ready".into(), |ms| format!("ready after {ms} ms"))];
+        }
         simulation.start_attack(scenario, 1_000 * u64::from(options.seconds.max(1)));
     }
+    let change_count = usize::from(options.membership_changes).min(member_count / 4);
+    let mut changes = (change_count > 0).then(|| simulation.plan_membership_changes(change_count));
     let (start_ms, mut samples) = (simulation.now_ms, Vec::new());
     simulation.take_traffic();
     for second in 0..options.seconds {
@@ -71,6 +95,10 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         simulation.rate = options.rate * if is_burst { 10 } else { 1 };
         if options.network == NetworkPreset::Congested {
             simulation.links.shape.move_congestion(simulation.now_ms - start_ms);
+        }
+        changes.iter_mut().for_each(|changes| simulation.advance_membership_changes(changes));
+        for &index in options.vanish.iter().filter(|_| second == VANISH_SECOND) {
+            simulation.members[index].siblings.has_leader_failed = true;
         }
         simulation.run_for(1_000);
         samples.push(simulation.take_traffic());
@@ -91,7 +119,16 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let (p99_ms, payer) =
         simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, WINDOW_MS);
     lines.push(format!("worst p99 of a payer in a window: {p99_ms} ms, for payer {payer}"));
+    lines.extend(changes.map(|MembershipChanges { finished_count, .. }| {
+        let failed_count = simulation.failed_submission_count;
+        format!("{finished_count} membership changes finished, and {failed_count} calls failed")
+    }));
     lines.extend(simulation.adversary.iter().map(|it| format!("attacks: {:?}", it.attack_counts)));
+    for &index in &options.vanish {
+        let sent = simulation.compute_finality(|payment| payment.payer == index);
+        let received = simulation.compute_finality(|payment| payment.payee == index);
+        lines.push(format!("member {index} sent: {sent}; received: {received}"));
+    }
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {
         let finality = simulation.compute_finality(|payment| {

@@ -1,4 +1,6 @@
 mod collectors;
+mod disruptions;
+mod membership;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -174,6 +176,19 @@ fn measure_worst_payer_ms(mut simulation: LoadSimulation, scenario: Scenario) ->
     simulation.workload.find_worst_payer_window(simulation.now_ms, start_ms, duration_ms).0
 }
 
+/// Runs each of `scenarios` on a thread of its own.
+fn assert_worst_payers_within_two_seconds(scenarios: &[Scenario]) {
+    std::thread::scope(|scope| {
+        for &scenario in scenarios {
+            scope.spawn(move || {
+                let p99_ms =
+                    measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), scenario);
+                assert!(p99_ms < 2_000, "p99_ms is {p99_ms} in {scenario:?}");
+            });
+        }
+    });
+}
+
 #[test]
 fn crashed_aggregators_cost_every_payer_less_than_a_second() {
     let simulation = start_load(create_shape(&[11, 10, 10]));
@@ -184,20 +199,16 @@ fn crashed_aggregators_cost_every_payer_less_than_a_second() {
 #[test]
 fn bad_aggregators_and_invalid_shares_cost_every_payer_less_than_two_seconds() {
     use Scenario::{Censor, Crash, Delay, InvalidShares, Stall};
-    for scenario in [Crash, Stall, Delay, Censor, InvalidShares] {
-        let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), scenario);
-        assert!(p99_ms < 2_000, "p99_ms is {p99_ms} in {scenario:?}");
-    }
+    assert_worst_payers_within_two_seconds(&[Crash, Stall, Delay, Censor, InvalidShares]);
 }
 
 #[test]
-#[should_panic(expected = "a payer waits for more than two seconds")]
 fn attacks_that_need_repair_cost_every_payer_less_than_two_seconds() {
     use Scenario::{
         ClockErrors, Combined, Equivocators, FalseObjections, Flood, HalfLocks, HiddenParents,
         Minority,
     };
-    for scenario in [
+    let scenarios = [
         HalfLocks,
         ClockErrors,
         Combined,
@@ -206,13 +217,8 @@ fn attacks_that_need_repair_cost_every_payer_less_than_two_seconds() {
         HiddenParents,
         FalseObjections,
         Equivocators,
-    ] {
-        let p99_ms = measure_worst_payer_ms(start_load(create_shape(&[11, 10, 10])), scenario);
-        assert!(
-            p99_ms < 2_000,
-            "a payer waits for more than two seconds: {p99_ms} ms in {scenario:?}"
-        );
-    }
+    ];
+    assert_worst_payers_within_two_seconds(&scenarios);
 }
 
 #[test]

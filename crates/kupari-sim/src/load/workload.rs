@@ -115,7 +115,11 @@ impl Workload {
 
     pub fn record_event(&mut self, now_ms: u64, remittance: &Remittance) {
         let index: usize = remittance.id.parse().expect("every id is an index");
-        self.payments[index].received_ms.get_or_insert(now_ms);
+        let Payment { payer, payee, scheduled_ms, received_ms } = &mut self.payments[index];
+        let finality_ms = *received_ms.get_or_insert(now_ms) - *scheduled_ms;
+        if finality_ms >= 1_000 {
+            tracing::debug!(payer, payee, scheduled_ms, finality_ms, "received a slow payment");
+        }
     }
 
     pub fn compute_finality(

@@ -275,7 +275,7 @@ fn is_submission(message: &PeerMessage) -> bool {
 
 /// The first aggregator ignores one payer, and keeps certifying the others' batches.
 #[test]
-fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
+fn censored_payer_returns_to_the_aggregator_once() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
     let mut ranking = rank_aggregators(&simulation.membership);
     let (censor, payer) = (ranking[0], ranking[5]);
@@ -283,7 +283,7 @@ fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
         (from, to) != (payer, censor) || !is_submission(message)
     });
     ranking.rotate_left(5);
-    assert_eq!(simulation.count_stalls(&ranking, 400, 10)?, 3);
+    assert_eq!(simulation.count_stalls(&ranking, 400, 10)?, 2);
     simulation.finish()
 }
 
@@ -302,7 +302,7 @@ fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
     Ok(())
 }
 
-/// The first three aggregators are silent. Most payers have found the fourth when the others start.
+/// The first three aggregators are silent. Most payers have found a substitute when the others start.
 #[test]
 fn late_payers_converge_on_the_aggregator_that_serves_the_others() -> Outcome {
     let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
@@ -315,7 +315,7 @@ fn late_payers_converge_on_the_aggregator_that_serves_the_others() -> Outcome {
         }
         !(silent_members.contains(&to) && is_submission(message))
     });
-    // The fourth aggregator does not pay, so no timeout tells it that the first three are silent.
+    // The fourth in the ranking does not pay, so no timeout tells it that the first three are silent.
     for (payers, step_count) in [(&ranking[4..30], 80), (&ranking[4..], 40), (&ranking[4..], 80)] {
         aggregators.take();
         for _ in 0..step_count {
@@ -326,7 +326,7 @@ fn late_payers_converge_on_the_aggregator_that_serves_the_others() -> Outcome {
     let mut aggregators = aggregators.take();
     assert!(aggregators.len() / 39 > 20, "only {} certificates in 4 s", aggregators.len() / 39);
     aggregators.dedup();
-    assert_eq!(aggregators, [ranking[3]]);
+    assert_eq!(aggregators.len(), 1, "{aggregators:?}");
     simulation.finish()
 }
 

@@ -1,10 +1,12 @@
 //! Handovers between committees.
 
+mod ancestor_paths;
 mod hidden_certificates;
 mod keys;
+mod pairs;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::{CatchUpMessage, CutUpdate};
+use kupari_protocol::message::{CatchUpMessage, CutUpdate, NodeMessage};
 use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::ledger::{
     AccountStatus, DEMAND_BLOCK_COUNT, Motion, OwnerAction, OwnerRequest, Transaction,
@@ -451,6 +453,23 @@ fn admitted_member_that_never_starts_does_not_raise_the_quorum() -> Outcome {
     simulation.pay_and_wait(PAYER, member)?;
     assert_eq!(simulation.membership.epoch(), 0);
     Ok(())
+}
+
+#[test]
+fn member_that_has_missed_an_admission_and_the_roster_bans_nobody() -> Outcome {
+    let (mut simulation, late_member) = (start_network(create_config(7, 0))?, AccountId(6));
+    simulation.ledger.disconnected_hosts.extend(simulation.get_hosts(late_member));
+    simulation.crash_member(late_member);
+    let member = simulation.admit_member("new")?;
+    simulation.pay_and_wait(member, PAYEE)?;
+    simulation.set_filter(move |_, to, message| {
+        to != late_member || !matches!(message, PeerMessage::Node(NodeMessage::Roster(_)))
+    });
+    simulation.start_member(late_member)?;
+    // A restart makes the other member send a list with one item per account.
+    simulation.crash_member(PAYER);
+    simulation.start_member(PAYER)?;
+    simulation.run_for(5_000)
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
             aggregator = Some(from);
         }
         if matches!(message, PeerMessage::Aggregation(RelayedBundle(_) | RepairShards { .. }))
-            || matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) if !update.batches.is_empty())
+            || matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) if !update.batches.is_empty() || update.packed_batches.is_some())
         {
             observed_sources.borrow_mut().push(if aggregator == Some(from) {
                 "aggregator"

@@ -1,5 +1,6 @@
 //! Abstention, the window and the seal.
 
+mod absent_payers;
 mod window;
 
 use std::sync::Arc;
@@ -74,7 +75,7 @@ impl Simulation {
     }
 
     /// Has `endorsers` lock a chain of [`BYZANTINE`] with one header per payment.
-    fn lock_window(
+    pub(super) fn lock_window(
         &mut self,
         payments: &[(AccountId, u64)],
         endorsers: &[AccountId],
@@ -132,6 +133,9 @@ impl Simulation {
 #[test]
 fn consecutive_disk_losses_do_not_certify_two_headers() -> Outcome {
     let mut simulation = start_members(7)?;
+    // That leaves no quorum for a handover, which would retire the first shares.
+    let host = simulation.get_hosts(AccountId(6))[0];
+    simulation.ledger.disconnected_hosts.insert(host);
     let [first, second] = simulation.create_double_spend();
     for member in list_members([1, 2]) {
         simulation.collect_shares(&first, &[member])?;

@@ -16,6 +16,8 @@ use crate::{
 pub const READY_BLOCK_COUNT: u64 = 20;
 /// The number of blocks from a demand to its seal. A member waits as long before it demands one.
 pub const DEMAND_BLOCK_COUNT: u64 = 20;
+/// The handovers that an account may request in a row. It gets one more per closing window.
+const HANDOVER_REQUEST_BURST: u64 = 3;
 /// The most applications that are open at once.
 pub const MAX_APPLICATION_COUNT: usize = 128;
 /// The most headers in one [`Transaction::DemandSeals`](super::Transaction::DemandSeals).
@@ -70,6 +72,10 @@ pub struct Governance {
     pub ready_heights: BTreeMap<AccountId, u64>,
     /// The block since which a handover waits without a ready quorum of the present committee.
     pub stall_height: Option<u64>,
+    /// Whether a member has requested a handover that has not started yet.
+    pub is_handover_requested: bool,
+    /// By account that has requested handovers, the block in which it has its whole quota again.
+    pub request_refill_heights: BTreeMap<AccountId, u64>,
     /// The format versions.
     pub upgrade: Upgrade,
     /// Whether an owner has dissolved the network.
@@ -152,12 +158,39 @@ impl Governance {
         self.demands.get(&payer).and_then(|demands| demands.last()).map_or(0, |demand| demand.index)
     }
 
+    /// Returns whether a [`Transaction::RequestHandover`](super::Transaction::RequestHandover) of `account`
+    /// has an effect in the block at `height`. Each handover lengthens the roster, so there is a quota.
+    pub fn can_request_handover(
+        &self,
+        membership: &Membership,
+        account: AccountId,
+        height: u64,
+    ) -> bool {
+        let window = membership.config.genesis().parameters.closing_window_blocks;
+        let last_height = height.saturating_add(window.saturating_mul(HANDOVER_REQUEST_BURST - 1));
+        (membership.get_current_committee().contains(account) || self.arrivals.contains(account))
+            && !(self.is_dissolved || self.is_handover_under_way(membership))
+            && self.request_refill_heights.get(&account).is_none_or(|&it| it <= last_height)
+    }
+
+    /// Returns whether a handover has started, or waits for ready members.
+    pub fn is_handover_under_way(&self, membership: &Membership) -> bool {
+        self.roster.is_joint() || self.find_next_committee(membership).is_some()
+    }
+
     /// Returns the committee of the next handover, if one waits for ready members. `membership` has
     /// this roster.
+    pub fn find_next_committee(&self, membership: &Membership) -> Option<Committee> {
+        let is_requested = self.is_handover_requested && !self.is_dissolved;
+        (self.find_required_committee(membership))
+            .or_else(|| is_requested.then(|| membership.get_current_committee().clone()))
+    }
+
+    /// Like [`Governance::find_next_committee`], without the members' requests.
     ///
     /// A handover that keeps the committee follows each departure, and retires the departed key's last epoch.
     /// One follows each key change too.
-    pub fn find_next_committee(&self, membership: &Membership) -> Option<Committee> {
+    pub fn find_required_committee(&self, membership: &Membership) -> Option<Committee> {
         if self.roster.is_joint() || self.is_dissolved {
             return None;
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LedgerStatement, SettlementBlock};
 use crate::header::get_first_index;
-use crate::{AccountId, Domain, Header, HeaderBody, get_generation};
+use crate::{AccountId, AncestorProof, Domain, Header, HeaderBody, get_generation};
 
 /// The query of `GET /v1/settled-head`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,15 @@ impl LedgerStatement for SettledHead {
 }
 
 impl SettledHead {
+    /// Returns whether this is the first settlement with the payments of `header`, because that is the head or
+    /// `path` leads from it to the head. Unlike [`Self::has_settled`], this relies on no member's key.
+    pub fn proves_ancestry(&self, header: &Header, path: Option<&AncestorProof>) -> bool {
+        self.first_sequence <= header.first_sequence
+            && path.map_or(self.header == *header, |path| {
+                path.verify(header.compute_digest(), &self.header)
+            })
+    }
+
     /// Returns whether this is the first settlement with the payments of the `certified` header.
     ///
     /// The certified headers of one generation are on one chain, but a seal that timed out may have
@@ -69,6 +78,28 @@ mod tests {
     use crate::testing::TestNetwork;
 
     const PAYER: AccountId = AccountId(0);
+
+    #[test]
+    fn path_proves_an_ancestor_but_not_its_rival_at_the_same_index() {
+        let network = TestNetwork::new(4, 0);
+        let pay = |cut: &mut Cut, amount| {
+            network.pay(cut, PAYER, &[(AccountId(1), amount)]).header().clone()
+        };
+        let (mut cut, mut tree) = (Cut::new(&network.membership), crate::AncestorTree::default());
+        tree.append_leaf(*network.pay(&mut cut, PAYER, &[]).digest());
+        let rival = pay(&mut cut.clone(), 6);
+        let [first, second, header] = [5; 3].map(|amount| pay(&mut cut, amount));
+        [&first, &second].iter().for_each(|ancestor| tree.append_leaf(ancestor.compute_digest()));
+        let (number, height, time_ms, block_digest, checkpoint_height) = Default::default();
+        let block = SettlementBlock { number, height, time_ms, block_digest, checkpoint_height };
+        let (head, path) =
+            (SettledHead { block, first_sequence: 1, header }, tree.create_proof(1, 3));
+        assert!(
+            head.proves_ancestry(&first, path.as_ref()) && head.proves_ancestry(&head.header, None)
+        );
+        assert!(head.has_settled(&rival) && !head.proves_ancestry(&rival, path.as_ref()));
+        assert!(!head.proves_ancestry(&first, None));
+    }
 
     #[test]
     fn head_settles_neither_a_later_payment_nor_one_that_a_seal_has_omitted() {

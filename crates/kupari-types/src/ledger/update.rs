@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView, ViewChanges};
 use crate::crypto::Signature;
 use crate::encoding::get_encoded_size;
-use crate::{AccountId, Cut, CutEntry, Domain, HeadIndexes, Membership};
+use crate::{AccountId, CertifiedRows, Cut, CutEntry, Domain, HeadIndexes, Membership};
 
 const MAX_LIGHT_HEAD_BYTES: usize = 8 << 20;
 
@@ -35,6 +35,20 @@ pub struct UpdateAnswer {
     pub view: SignedView,
     /// Present if the query has `head_indexes`.
     pub heads: Option<LedgerSigned<AcceptedHeads>>,
+    /// The batches that the seals among `heads` have executed. Each has the ledger's certificate.
+    pub sealed_rows: Vec<CertifiedRows>,
+}
+
+/// By payer, the batches that its accepted head has executed, if that is a recent seal of a member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedRows(pub BTreeMap<AccountId, Arc<[CertifiedRows]>>);
+
+impl SealedRows {
+    /// Returns the rows of the payers of `entries`.
+    pub fn select(&self, entries: &[CutEntry]) -> Vec<CertifiedRows> {
+        let lists = entries.iter().filter_map(|entry| self.0.get(&entry.payer()));
+        lists.flat_map(|rows| rows.iter().cloned()).collect()
+    }
 }
 
 /// A signed view, whole or relative to an earlier one.
@@ -192,7 +206,7 @@ impl ObservedView {
     }
 }
 
-/// An [`UpdateAnswer`] whose signatures are verified.
+/// An [`UpdateAnswer`] whose view and heads are verified.
 #[derive(Clone, Debug)]
 pub struct LedgerUpdate {
     /// The view of the block.
@@ -201,4 +215,13 @@ pub struct LedgerUpdate {
     pub signature: Signature,
     /// The requested part of that block's accepted cut, in payer order.
     pub entries: Vec<CutEntry>,
+    /// The batches that the seals among `entries` have executed, unverified.
+    pub sealed_rows: Vec<CertifiedRows>,
+}
+
+impl LedgerUpdate {
+    /// Returns an update without heads.
+    pub fn from_view(view: Arc<LedgerView>, signature: Signature) -> Self {
+        Self { view, signature, entries: Vec::new(), sealed_rows: Vec::new() }
+    }
 }

@@ -183,6 +183,11 @@ impl LedgerView {
         members.filter(|(_, account)| account.seal.is_some()).chain(light)
     }
 
+    /// Returns whether `member` is one of [`Self::iter_closed_accounts`].
+    pub fn is_member_closed(&self, member: AccountId) -> bool {
+        self.accounts.get(member.index()).is_some_and(|it| it.status != AccountStatus::Active)
+    }
+
     /// Iterates over the members whose accounts are closing or closed.
     pub fn iter_closed_accounts(&self) -> impl Iterator<Item = AccountId> {
         let accounts = (0..).map(AccountId).zip(&self.accounts);

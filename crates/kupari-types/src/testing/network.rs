@@ -183,6 +183,20 @@ impl TestNetwork {
     /// Certifies `batch` in a bundle of one, with the endorsements of `signers`.
     pub fn certify(&self, batch: &Batch, signers: &[AccountId]) -> Arc<Head> {
         let tree = MerkleTree::new(vec![*batch.digest()]);
+        Arc::new(Head::new(batch, &self.certify_root(&tree, signers), &tree, 0))
+    }
+
+    /// Opens the chains of `payers` in `cut`, with one certificate for all their skips.
+    pub fn open_chains(&self, cut: &mut Cut, payers: &[AccountId]) {
+        let skips = Vec::from_iter(payers.iter().map(|&payer| self.create_batch(cut, payer, &[])));
+        let tree = MerkleTree::new(skips.iter().map(|skip| *skip.digest()).collect());
+        let certificate = self.certify_root(&tree, &self.list_quorum());
+        for (index, skip) in skips.iter().enumerate() {
+            cut.apply_batch(skip, Head::new(skip, &certificate, &tree, index).into());
+        }
+    }
+
+    fn certify_root(&self, tree: &MerkleTree, signers: &[AccountId]) -> Arc<Certificate> {
         let message = Certificate::get_endorsed_message(&self.membership, &tree.root());
         let shares: Vec<_> =
             signers.iter().map(|signer| self.keys[signer.index()].endorse(&message)).collect();
@@ -191,8 +205,7 @@ impl TestNetwork {
             signers.iter().copied().collect(),
             self.membership.registry.verifier().aggregate_endorsements(&shares).expect("valid"),
         );
-        let certificate = Certificate { epoch: self.membership.epoch(), ..certificate };
-        Arc::new(Head::new(batch, &Arc::new(certificate), &tree, 0))
+        Arc::new(Certificate { epoch: self.membership.epoch(), ..certificate })
     }
 
     /// Extends the chain of `payer` in `cut` by a certified batch, without checking funds.

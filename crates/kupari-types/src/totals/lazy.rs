@@ -5,7 +5,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use super::trie::{Pair, TotalsTrie};
+use super::trie::TotalsTrie;
+use crate::PaymentList;
 
 /// Bounds the memory of a list of [`Increments`] to 16 KiB, and its length to 64.
 const MAX_WEIGHT: usize = 1_024;
@@ -21,7 +22,7 @@ pub(super) enum LazyTrie {
 #[derive(Debug)]
 pub(super) struct Increments {
     parent: LazyTrie,
-    amounts: Box<[Pair]>,
+    payments: PaymentList,
     /// Of this element and its deferred ancestors.
     weight: usize,
     result: OnceLock<TotalsTrie>,
@@ -34,9 +35,9 @@ impl Default for LazyTrie {
 }
 
 impl LazyTrie {
-    /// Returns this trie with `amounts` added. They must be nonzero, and overflow no total.
-    pub fn with_increments(&self, amounts: Box<[Pair]>) -> Self {
-        let weight = ELEMENT_WEIGHT + amounts.len();
+    /// Returns this trie with `payments` added. Their amounts must be nonzero, and overflow no total.
+    pub fn with_increments(&self, payments: PaymentList) -> Self {
+        let weight = ELEMENT_WEIGHT + payments.iter().len();
         let (parent, weight) = match self {
             Self::Deferred(last)
                 if last.result.get().is_none() && last.weight + weight <= MAX_WEIGHT =>
@@ -45,7 +46,7 @@ impl LazyTrie {
             }
             _ => (Self::Evaluated(self.evaluate().clone()), weight),
         };
-        Self::Deferred(Arc::new(Increments { parent, amounts, weight, result: OnceLock::new() }))
+        Self::Deferred(Arc::new(Increments { parent, payments, weight, result: OnceLock::new() }))
     }
 
     pub fn evaluate(&self) -> &TotalsTrie {
@@ -59,11 +60,11 @@ impl LazyTrie {
 impl Increments {
     fn compute_result(&self) -> TotalsTrie {
         let (mut pairs, mut ancestor) = (Vec::with_capacity(self.weight), &self.parent);
-        pairs.extend_from_slice(&self.amounts);
+        pairs.extend(self.payments.iter().map(|row| (row.payee, row.amount)));
         while let LazyTrie::Deferred(element) = ancestor
             && element.result.get().is_none()
         {
-            pairs.extend_from_slice(&element.amounts);
+            pairs.extend(element.payments.iter().map(|row| (row.payee, row.amount)));
             ancestor = &element.parent;
         }
         // The stable sort merges the sorted runs.
@@ -93,11 +94,11 @@ mod tests {
         for index in 0..2_000 {
             let probability = rng.random_range(0.0..0.5_f64).powi(3);
             let payees = (0..300).filter(|_| rng.random_bool(probability));
-            let amounts = Box::from_iter(payees.map(|id| (AccountId(id), index as u64 + 1)));
+            let amounts = Vec::from_iter(payees.map(|id| (AccountId(id), index as u64 + 1)));
             let (lazy, eager) = &versions[index];
             let totals = amounts.iter().map(|&(payee, it)| (payee, eager.get_total(payee) + it));
             let eager = eager.with_pairs(totals.collect());
-            versions.push((lazy.with_increments(amounts), eager));
+            versions.push((lazy.with_increments(PaymentList::new(amounts)), eager));
             let LazyTrie::Deferred(last) = &versions[index + 1].0 else { panic!("not deferred") };
             assert!(last.weight <= MAX_WEIGHT);
             if rng.random_bool(0.02) {

@@ -30,45 +30,54 @@ fn find_payee(pairs: &[EncodedPair], payee: AccountId) -> Option<usize> {
 }
 
 /// A map from payee to nonzero total. A clone shares all nodes with the original.
+///
+/// Every member updates most leaves of a busy payer in each bundle, and finds them outside the processor's cache. So
+/// a node is one allocation, and its digest is in its parent.
 #[derive(Clone, Debug, Default)]
-pub(super) struct TotalsTrie(Option<Arc<Node>>);
-
-#[derive(Debug)]
-struct Node {
+pub(super) struct TotalsTrie {
     /// Computed on first use. A follower takes the roots from its log, and so never needs it.
     digest: OnceLock<Digest>,
-    contents: Contents,
+    node: Node,
 }
 
-#[derive(Debug)]
-enum Contents {
-    Leaf(Box<[EncodedPair]>),
-    Branch([TotalsTrie; 4]),
+#[derive(Clone, Debug, Default)]
+enum Node {
+    #[default]
+    Empty,
+    Leaf(Arc<[EncodedPair]>),
+    Branch(Arc<[TotalsTrie; 4]>),
 }
+
+/// A new total, with the [path](get_path) of its payee.
+type Change = (u32, u64);
 
 /// Only 64 ids share their low 26 bits, so the `depth` of a branch is at most 12.
-fn get_child_index(payee: AccountId, depth: u32) -> usize {
-    (payee.0 >> (2 * depth)) as usize % 4
+fn get_child_index(path: u32, depth: u32) -> usize {
+    (path >> (30 - 2 * depth)) as usize % 4
+}
+
+/// In this order, the changes under each node are adjacent, and their children in order.
+fn sort_changes(pairs: Vec<Pair>) -> Vec<Change> {
+    let mut changes =
+        Vec::from_iter(pairs.into_iter().map(|(payee, total)| (get_path(payee.0), total)));
+    changes.sort_unstable_by_key(|&(path, _)| path);
+    changes
 }
 
 impl TotalsTrie {
-    fn from_contents(contents: Contents) -> Self {
-        Self(Some(Arc::new(Node { digest: OnceLock::new(), contents })))
-    }
-
-    fn contents(&self) -> Option<&Contents> {
-        Some(&self.0.as_ref()?.contents)
+    fn from_node(node: Node) -> Self {
+        Self { digest: OnceLock::new(), node }
     }
 
     /// Returns the value of `totals_root`.
     pub fn root(&self) -> Digest {
-        let Some(node) = &self.0 else { return Digest::default() };
-        *node.digest.get_or_init(|| match &node.contents {
-            Contents::Leaf(pairs) => {
+        *self.digest.get_or_init(|| match &self.node {
+            Node::Empty => Digest::default(),
+            Node::Leaf(pairs) => {
                 let value = (pairs.len() as u32, UnprefixedBytes(pairs.as_flattened()));
                 Digest::compute(Domain::TotalsLeaf, &value)
             }
-            Contents::Branch(children) => {
+            Node::Branch(children) => {
                 Digest::compute(Domain::TotalsBranch, &children.each_ref().map(Self::root))
             }
         })
@@ -76,75 +85,72 @@ impl TotalsTrie {
 
     /// Returns the total of `payee`, or 0.
     pub fn get_total(&self, payee: AccountId) -> u64 {
-        let (mut trie, mut depth) = (self, 0);
-        while let Some(Contents::Branch(children)) = trie.contents() {
-            (trie, depth) = (&children[get_child_index(payee, depth)], depth + 1);
+        let (mut node, mut digits) = (&self.node, payee.0);
+        while let Node::Branch(children) = node {
+            (node, digits) = (&children[digits as usize % 4].node, digits / 4);
         }
-        let Some(Contents::Leaf(pairs)) = trie.contents() else { return 0 };
+        let Node::Leaf(pairs) = node else { return 0 };
         find_payee(pairs, payee).map_or(0, |index| decode_pair(&pairs[index]).1)
     }
 
     /// Calls `visit` with every payee and its total, in no particular order.
     pub fn visit_pairs(&self, visit: &mut impl FnMut(Pair)) {
-        match self.contents() {
-            None => {}
-            Some(Contents::Leaf(pairs)) => pairs.iter().map(decode_pair).for_each(visit),
-            Some(Contents::Branch(children)) => {
-                children.iter().for_each(|child| child.visit_pairs(visit))
-            }
+        match &self.node {
+            Node::Empty => {}
+            Node::Leaf(pairs) => pairs.iter().map(decode_pair).for_each(visit),
+            Node::Branch(children) => children.iter().for_each(|child| child.visit_pairs(visit)),
         }
     }
 
     /// Returns a trie in which `changes` replace their payees' totals. Their payees are distinct, and
     /// their totals nonzero.
-    pub fn with_pairs(&self, mut changes: Vec<Pair>) -> Self {
-        // In this order, the changes under each node are adjacent, and their children in order.
-        changes.sort_unstable_by_key(|&(payee, _)| get_path(payee));
-        self.update_subtree(&changes, 0)
+    pub fn with_pairs(&self, changes: Vec<Pair>) -> Self {
+        self.update_subtree(&sort_changes(changes), 0)
     }
 
-    fn update_subtree(&self, changes: &[Pair], depth: u32) -> Self {
-        let mut pairs = match self.contents() {
+    fn update_subtree(&self, changes: &[Change], depth: u32) -> Self {
+        let old_pairs = match &self.node {
             _ if changes.is_empty() => return self.clone(),
-            Some(Contents::Branch(children)) => {
-                return Self::create_branch(children, changes, depth);
-            }
-            Some(Contents::Leaf(pairs)) => pairs.clone(),
-            None => Box::default(),
+            Node::Branch(children) => return Self::create_branch(children, changes, depth),
+            Node::Leaf(pairs) => &pairs[..],
+            Node::Empty => &[],
         };
-        let mut all_pairs = Vec::new();
-        for &change in changes {
-            match find_payee(&pairs, change.0) {
-                Some(index) => pairs[index] = encode_pair(change),
-                None => all_pairs.push(change),
+        let mut buffer = [EncodedPair::default(); MAX_LEAF_PAIRS];
+        buffer[..old_pairs.len()].copy_from_slice(old_pairs);
+        let (mut length, mut further_pairs) = (old_pairs.len(), Vec::new());
+        for &(path, total) in changes {
+            let pair = (AccountId(get_path(path)), total);
+            match find_payee(old_pairs, pair.0) {
+                Some(index) => buffer[index] = encode_pair(pair),
+                None if length == MAX_LEAF_PAIRS => further_pairs.push(pair),
+                None => (buffer[length], length) = (encode_pair(pair), length + 1),
             }
         }
-        if !all_pairs.is_empty() {
-            all_pairs.extend(pairs.iter().map(decode_pair));
-            if all_pairs.len() > MAX_LEAF_PAIRS {
-                all_pairs.sort_unstable_by_key(|&(payee, _)| get_path(payee));
-                return Self::create_branch(&Default::default(), &all_pairs, depth);
-            }
-            all_pairs.sort_unstable();
-            pairs = all_pairs.into_iter().map(encode_pair).collect();
+        let pairs = &mut buffer[..length];
+        if !further_pairs.is_empty() {
+            further_pairs.extend(pairs.iter().map(decode_pair));
+            return Self::create_branch(&Default::default(), &sort_changes(further_pairs), depth);
         }
-        Self::from_contents(Contents::Leaf(pairs))
+        if length > old_pairs.len() {
+            pairs.sort_by_key(|pair| decode_pair(pair).0);
+        }
+        Self::from_node(Node::Leaf(Arc::from(&*pairs)))
     }
 
-    fn create_branch(old_children: &[Self; 4], mut changes: &[Pair], depth: u32) -> Self {
+    fn create_branch(old_children: &[Self; 4], mut changes: &[Change], depth: u32) -> Self {
         let children: [Self; 4] = std::array::from_fn(|index| {
-            let count = changes.partition_point(|pair| get_child_index(pair.0, depth) == index);
+            let count = changes.partition_point(|&(path, _)| get_child_index(path, depth) == index);
             let (own_changes, later_changes) = changes.split_at(count);
             changes = later_changes;
             old_children[index].update_subtree(own_changes, depth + 1)
         });
-        Self::from_contents(Contents::Branch(children))
+        Self::from_node(Node::Branch(children.into()))
     }
 }
 
-/// Returns the child indexes on the path to `payee`, with the root's in the highest two bits.
-fn get_path(payee: AccountId) -> u32 {
-    let reversed = payee.0.reverse_bits();
+/// Returns the child indexes on the path to the payee `id`, with the root's in the highest two bits. It is its own inverse.
+fn get_path(id: u32) -> u32 {
+    let reversed = id.reverse_bits();
     (reversed & 0x5555_5555) << 1 | (reversed >> 1) & 0x5555_5555
 }
 

@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{ReceiptDocument, ReceiptSettlement};
 use kupari_client::time::format_timestamp;
-use kupari_files::read_text;
+use kupari_files::{read_roster_file, read_text};
 use kupari_types::CertificateVerifier;
 use serde_json::json;
 
@@ -46,6 +46,9 @@ enum Action {
         /// The network's genesis file.
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
+        /// Accept a receipt without an ancestor path, although one of its signers has got its bond back.
+        #[arg(long)]
+        trust_former_members: bool,
     },
     /// Give the member a receipt that reached it outside the network, so that it saves the payment.
     Import {
@@ -69,15 +72,26 @@ pub async fn run(args: Args) -> Result<()> {
             println!("{}", serde_json::to_string_pretty(&document)?);
             return Ok(());
         }
-        Action::Verify { receipt_file, genesis } => {
+        Action::Verify { receipt_file, genesis, trust_former_members } => {
             let document = read_receipt(&receipt_file)?;
-            let membership = load_membership(&genesis)?;
-            let verify_document = || -> Result<()> {
+            let membership = read_roster_file(&genesis, &load_membership(&genesis)?)?;
+            let verify_document = || -> Result<bool> {
                 let membership = document.extend_membership(&membership)?;
                 let receipt = document.decode_proof(&membership)?;
-                Ok(receipt.verify(&mut CertificateVerifier::new(membership.clone(), 1))?)
+                receipt.verify(&mut CertificateVerifier::new(membership.clone(), 1))?;
+                Ok(receipt.has_unbonded_signer(membership.roster()))
             };
-            verify_document().with_context(|| format!("{} is invalid", receipt_file.display()))?;
+            let name = receipt_file.display();
+            let has_unbonded_signer =
+                verify_document().with_context(|| format!("{name} is invalid"))?;
+            ensure!(
+                !has_unbonded_signer
+                    || trust_former_members
+                    || document.settlement.as_ref().is_some_and(|it| it.ancestry_proven),
+                "{name} is not proven: a signer of its certificate has got its bond back, and it has \
+                 no ancestor path to a settled head. Export it again while the payer's nodes run, or \
+                 pass --trust-former-members"
+            );
             ("valid", document)
         }
         Action::Import { receipt_file, connection } => {
@@ -112,6 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
             "reference": reference,
             "details": details,
             "statement": settlement.as_ref().map(|settlement| settlement.statement),
+            "ancestry_proven": settlement.as_ref().is_some_and(|it| it.ancestry_proven),
             "settled_at": settlement.map(|it| format_timestamp(it.settled_at).to_string()),
         });
         println!("{result}");
@@ -127,8 +142,11 @@ pub async fn run(args: Args) -> Result<()> {
         for (name, text) in texts.filter(|(_, text)| !text.is_empty()) {
             println!("{name}: {text:?}");
         }
-        if let Some(ReceiptSettlement { settled_at, statement, .. }) = settlement {
+        if let Some(ReceiptSettlement { settled_at, statement, ancestry_proven, .. }) = settlement {
             println!("settled: {} in statement {statement}", format_timestamp(settled_at));
+            if ancestry_proven {
+                println!("ancestry: proven by the ledger's signature alone");
+            }
         }
         println!("network: {network_id}");
     }

@@ -1,5 +1,5 @@
 //! Schedules that each break a plausible variant of the protocol, against a real cheating peer and
-//! under load. `docs/testing.md` lists them.
+//! under load. `internals/testing.md` lists them.
 
 use std::sync::Arc;
 use std::time::Duration;

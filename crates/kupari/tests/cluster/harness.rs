@@ -21,6 +21,8 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_kupari");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// The opening deposit of each member under [`create_options`].
 pub const DEPOSIT: u64 = 1_000_000_000;
+/// The payee of a withdrawal.
+pub const LEDGER: u16 = u16::MAX;
 const CORES_PER_CLUSTER: usize = 4;
 
 static CLUSTER_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -101,10 +103,8 @@ impl Cluster {
 
     /// Returns a request to pay `amount` to `payee`.
     pub fn create_payment(&self, id: &str, payee: u16, amount: u64) -> NewPayment {
-        let (id, payee) = (
-            id.to_owned(),
-            self.membership().registry.get_name(kupari_types::AccountId(payee.into())).to_owned(),
-        );
+        let payee = if payee == LEDGER { "ledger" } else { self.get_name(payee) };
+        let (id, payee) = (id.to_owned(), payee.to_owned());
         NewPayment { id, payee, amount_minor: amount, ..NewPayment::default() }
     }
 

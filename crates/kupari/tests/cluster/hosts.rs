@@ -34,7 +34,7 @@ impl Hosts {
         let hosts = Self(TempDir::with_prefix_in("hosts-", env!("CARGO_TARGET_TMPDIR")).unwrap());
         let host_file = hosts.get_path("hosts.csv");
         fs::write(&host_file, HOST_FILE).unwrap();
-        let first_port = allocate_ports(hosts.0.path(), 18).unwrap().start;
+        let first_port = allocate_ports(hosts.0.path(), 26).unwrap().start;
         let command = format!(
             "devnet create {options} --replicas 2 --block-interval 250ms \
              --first-port {first_port} --ledger-host {LEDGER_HOST} --mirror-host {MIRROR_HOST} --hosts"
@@ -75,6 +75,16 @@ impl Hosts {
 
     async fn run(&self, host: &str, command: &str) -> Output {
         self.run_with_file(host, command, None).await
+    }
+
+    /// Runs `command` in every directory at once.
+    async fn run_everywhere(&self, command: &str) {
+        let outputs = HOSTS.iter().chain([&CLIENT]).map(|host| self.run(host, command));
+        futures_util::future::join_all(outputs)
+            .await
+            .into_iter()
+            .map(expect_success)
+            .for_each(drop);
     }
 
     async fn run_with_file(&self, host: &str, command: &str, file: Option<&Path>) -> Output {
@@ -170,6 +180,26 @@ async fn payments_survive_a_host_that_is_replaced_empty() {
     let second_site = &report["groups"][1];
     assert!(second_site["name"] == "site-2" && second_site["member_count"] == 2, "{report}");
     assert!(second_site["internal_finality_ms"]["p50"].as_f64() > Some(0.0), "{report}");
+}
+
+#[tokio::test]
+async fn members_join_replace_a_key_and_are_evicted_across_hosts() {
+    let _slot = acquire_cluster_slot().await;
+    let hosts = Hosts::start("--members 4 --candidates 2").await;
+    for command in
+        ["add-member --count 2", "rotate-keys --member 4", "remove-member --member 1 --evict"]
+    {
+        hosts.run_everywhere(&format!("devnet {command}")).await;
+    }
+    let error = expect_failure(hosts.run(CLIENT, "devnet add-member").await);
+    assert!(error.contains("0 candidates left"), "{error}");
+
+    let (_, membership) = hosts.open_devnet(CLIENT).unwrap().fetch_membership().await.unwrap();
+    assert_eq!(Vec::from_iter(membership.committee.members().map(|it| it.0)), [0, 2, 3, 5, 6]);
+    let output =
+        hosts.run(CLIENT, "bench --rate 100 --duration 1s --drain-timeout 60s --json").await;
+    let report: serde_json::Value = serde_json::from_str(&expect_success(output)).unwrap();
+    assert_eq!(report["saved_count"], report["submitted_count"], "{report}");
 }
 
 #[tokio::test]

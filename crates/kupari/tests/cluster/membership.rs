@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kupari_client::api::ReceiptDocument;
 use kupari_devnet::{DevnetOptions, NodeId};
 use kupari_types::AccountId;
 use kupari_types::ledger::api::Account;
@@ -97,6 +98,38 @@ async fn one_member_leaves_and_a_vanished_one_is_voted_out_while_the_others_pay(
         status.contains("committee: member-0, member-1, member-2\n  a quorum is 3"),
         "{status}"
     );
+}
+
+#[tokio::test]
+async fn receipt_with_an_unbonded_signer_needs_an_ancestor_path() {
+    let cluster = start_cluster(4, Duration::from_secs(8)).await;
+    // Every signer of three is needed, so the certificate has that of member 3.
+    cluster.kill(&cluster.list_member_nodes(2)).unwrap();
+    let sequence = cluster.pay("old", 0, 1, 70).await.sequence.unwrap();
+    cluster.restart(&cluster.list_member_nodes(2)).await.unwrap();
+    cluster.pay("later", 0, 1, 1).await;
+    cluster.remove_member(3, false).await.unwrap();
+    wait_for_bond(&cluster, 3).await;
+
+    let receipt_file = cluster.directory().join("receipt.json");
+    let verify_receipt = async |document: &ReceiptDocument, options: &[&str]| {
+        std::fs::write(&receipt_file, serde_json::to_string(document).unwrap()).unwrap();
+        let files = [&receipt_file, cluster.genesis_file()].map(|path| path.to_str().unwrap());
+        run_kupari([&["receipt", "verify", files[0], "--genesis", files[1]], options].concat())
+            .await
+    };
+    for member in [0, 1] {
+        let document = wait_until("the receipt has a path", async || {
+            let client = cluster.create_client(member);
+            let document = client.call(|node| node.get_receipt("member-0", sequence)).await.ok()?;
+            document.settlement.as_ref()?.ancestry_proven.then_some(document)
+        })
+        .await;
+        assert!(expect_success(verify_receipt(&document, &[]).await).contains("ancestry: proven"));
+        let document = ReceiptDocument { settlement: None, ..document };
+        assert!(expect_failure(verify_receipt(&document, &[]).await).contains("no ancestor path"));
+        expect_success(verify_receipt(&document, &["--trust-former-members"]).await);
+    }
 }
 
 #[tokio::test]

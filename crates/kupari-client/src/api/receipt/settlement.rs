@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use jiff::Timestamp;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{LedgerSigned, SettledHead};
-use kupari_types::{Membership, Receipt};
+use kupari_types::{AncestorProof, Membership, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,32 +20,45 @@ pub struct ReceiptSettlement {
     pub settled_at: Timestamp,
     /// The ledger block in which the payment settled.
     pub ledger_height: u64,
-    /// The payer's head in that settlement with the ledger's signature, in Base64. The other fields are derived from it.
+    /// Whether `proof` shows that the receipt's header is that head or one of its ancestors. The receipt then
+    /// relies on no member's key. False if the payer did not supply the path.
+    pub ancestry_proven: bool,
+    /// The payer's head in that settlement with the ledger's signature, and any path to it, in Base64. The other fields are derived from it.
     pub proof: String,
 }
 
 impl ReceiptSettlement {
-    /// Describes `signed`, if the ledger signed it and it has settled the payments of `receipt`.
+    /// Describes `signed`, if the ledger signed it and it has settled the payments of `receipt`. Returns `None`
+    /// also if there is a `path` that does not lead from the receipt's header to that head.
     pub fn new(
         membership: &Membership,
         receipt: &Receipt,
         signed: LedgerSigned<SettledHead>,
+        path: Option<&AncestorProof>,
     ) -> Option<Self> {
-        let proof = BASE64_STANDARD.encode(encode(&signed));
-        let head =
-            signed.verify(membership).filter(|it| it.has_settled(&receipt.certified.header))?;
+        let (proof, header) =
+            (BASE64_STANDARD.encode(encode(&(&signed, path))), &receipt.certified.header);
+        let head = signed.verify(membership)?;
+        let ancestry_proven = head.proves_ancestry(header, path);
+        if !ancestry_proven && (path.is_some() || !head.has_settled(header)) {
+            return None;
+        }
         let settled_at = Timestamp::from_millisecond(head.block.time_ms.try_into().ok()?).ok()?;
         Some(Self {
             statement: head.block.number,
             settled_at,
             ledger_height: head.block.height,
+            ancestry_proven,
             proof,
         })
     }
 
     /// Returns whether `proof` is valid for `receipt`, and every other field matches it.
     pub(super) fn verify(&self, membership: &Membership, receipt: &Receipt) -> bool {
-        let signed = BASE64_STANDARD.decode(&self.proof).ok().and_then(|bytes| decode(&bytes).ok());
-        signed.and_then(|signed| Self::new(membership, receipt, signed)).as_ref() == Some(self)
+        let parts = BASE64_STANDARD.decode(&self.proof).ok().and_then(|bytes| decode(&bytes).ok());
+        let expected = parts.and_then(|(signed, path): (_, Option<AncestorProof>)| {
+            Self::new(membership, receipt, signed, path.as_ref())
+        });
+        expected.as_ref() == Some(self)
     }
 }

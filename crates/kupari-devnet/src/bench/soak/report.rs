@@ -25,7 +25,7 @@ pub struct AutomaticCheckpoint {
     pub checkpoint: Checkpoint,
 }
 
-/// The result of a soak test, as far as it has come. `docs/devnet.md` defines the fields.
+/// The result of a soak test, as far as it has come. `internals/benchmark.md` defines the fields.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the manual defines the fields")]
 pub struct SoakReport {

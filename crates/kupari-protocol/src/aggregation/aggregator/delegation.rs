@@ -38,6 +38,9 @@ struct DelegatedRound {
 pub(crate) struct Delegation {
     plan: Arc<CollectorPlan>,
     next_selection_ms: u64,
+    /// The members that were busy before this member's turn, and until when that set is kept.
+    busy_members: MemberSet,
+    busy_until_ms: u64,
     /// When an unchanged plan is sent again, for the members whose leader is new.
     next_broadcast_ms: u64,
     /// How often the collectors have been replaced.
@@ -50,13 +53,27 @@ pub(crate) struct Delegation {
 }
 
 impl Delegation {
-    /// Names the collectors for the next bundles, if that is due.
-    pub fn update_collectors(&mut self, step: &mut Step, topology: &Topology) {
+    /// Names the collectors for a turn that is near, if that is due.
+    pub fn prepare_turn(&mut self, step: &mut Step, topology: &Topology) {
+        if step.now_ms() >= self.next_selection_ms {
+            self.busy_until_ms = 0;
+            self.prepare_bundle(step, topology);
+        }
+    }
+
+    /// Names the collectors for the next bundles, if that is due. Another plan would delay the rounds in flight, so a
+    /// collector that becomes busy is replaced only after a failure.
+    pub fn prepare_bundle(&mut self, step: &mut Step, topology: &Topology) {
         if step.now_ms() < self.next_selection_ms {
             return;
         }
+        if step.now_ms() >= self.busy_until_ms || self.next_selection_ms == 0 {
+            let member_count = step.membership.committee.member_count();
+            self.busy_members = topology.busy_reports.list_busiest(step.now_ms(), member_count);
+        }
+        self.busy_until_ms = step.now_ms() + step.tuning.rotation_ms;
         self.next_selection_ms = step.now_ms() + 3 * PLAN_LIFETIME_MS;
-        let groups = select_groups(step, topology, self.failure_count);
+        let groups = select_groups(step, topology, &self.busy_members, self.failure_count);
         let mut plan = CollectorPlan { groups, is_delegated: false };
         plan.is_delegated = step.peers.connected_count() > MIN_DELEGATING_PEER_COUNT
             && step.now_ms() >= self.collecting_until_ms

@@ -29,6 +29,9 @@ pub(super) struct BundleRound {
     /// When the round is late. `None` once it is, or has been reduced. Late shares still complete it.
     pub deadline_ms: Option<u64>,
     pub shares: ShareCollector,
+    /// The payers whose heads this aggregator has certified, and so has shown to everybody. A deferral
+    /// of one of them is false, or ends with a repair. A refusal still counts, because a member may abstain.
+    vouched_payers: AccountSet,
     /// By member, the payers whose batches it has said that it cannot endorse.
     objected_payers: BTreeMap<AccountId, AccountSet>,
     refusers: MemberSet,
@@ -40,8 +43,22 @@ pub(super) struct BundleRound {
 }
 
 impl BundleRound {
-    pub fn new(step: &Step, bundle: Arc<Bundle>, origin: Option<Origin>, deadline_ms: u64) -> Self {
+    /// `certified_indexes` has, by payer, the highest index in a certificate of this aggregator.
+    pub fn new(
+        step: &Step,
+        bundle: Arc<Bundle>,
+        origin: Option<Origin>,
+        deadline_ms: u64,
+        certified_indexes: &BTreeMap<AccountId, u64>,
+    ) -> Self {
         let root = bundle.build_tree().root();
+        let payers = bundle.iter_chains().map(|batches| batches[0].header().payer);
+        let is_vouched = |payer: &AccountId| {
+            certified_indexes
+                .get(payer)
+                .is_some_and(|&index| index >= step.state().cut().get_index(*payer))
+        };
+        let vouched_payers = payers.filter(is_vouched).collect();
         Self {
             bundle,
             root,
@@ -49,6 +66,7 @@ impl BundleRound {
             started_ms: step.now_ms(),
             deadline_ms: Some(deadline_ms),
             shares: ShareCollector::default(),
+            vouched_payers,
             objected_payers: BTreeMap::new(),
             refusers: MemberSet::default(),
             refusal_counts: BTreeMap::new(),
@@ -58,11 +76,17 @@ impl BundleRound {
     }
 
     /// Notes that `from` cannot endorse the batches of `payers`, whatever the reason.
-    pub fn note_objection(&mut self, from: AccountId, payers: impl Iterator<Item = AccountId>) {
+    fn note_objection(&mut self, from: AccountId, payers: impl Iterator<Item = AccountId>) {
         let objected = self.objected_payers.entry(from).or_default();
         for payer in payers.filter(|&payer| self.bundle.find_batch(payer).is_some()) {
             objected.insert(payer);
         }
+    }
+
+    /// Notes that `from` lacks what the batches of `payers` need.
+    pub fn note_deferral(&mut self, from: AccountId, payers: &AccountSet) {
+        let payers = Vec::from_iter(payers.iter().filter(|&it| !self.vouched_payers.contains(it)));
+        self.note_objection(from, payers.into_iter());
     }
 
     /// Iterates over the members that have objected and not endorsed, with the payers that they named.
@@ -75,9 +99,12 @@ impl BundleRound {
     pub fn is_blocked_by_objections(&self, step: &Step) -> bool {
         let (share_count, quorum_size) =
             (self.shares.get_share_count(), step.membership.committee.quorum_size());
+        let counts = |(_, payers): &(AccountId, &AccountSet)| {
+            !payers.is_empty() || !self.proven_payers.is_empty()
+        };
         share_count < quorum_size
             && share_count + self.objected_payers.len() >= quorum_size
-            && share_count + self.iter_objections().count() >= quorum_size
+            && share_count + self.iter_objections().filter(counts).count() >= quorum_size
     }
 
     /// Counts the `objections` of one member, and checks their proofs.
@@ -118,10 +145,15 @@ impl BundleRound {
             // A later certified head and a seal are proof too, as is an abstention that the payer
             // has failed to end.
             let (cut, account) = (step.state().cut(), step.state().ledger().get_account(payer));
+            // An idle light account signs no header, so it ends an abstention only with its next batch.
+            let block_height = match payer.is_light() {
+                true => batch.header().block_height,
+                false => cut.get_block_height(payer),
+            };
             if conflict.is_some()
                 || step.is_applied(batch)
                 || account.generation > batch.header().generation()
-                || chain.named_blocks.is_outdated(cut.get_block_height(payer))
+                || chain.named_blocks.is_outdated(block_height)
                 || *count > step.membership.committee.fault_tolerance()
             {
                 self.proven_payers.insert(payer, conflict);

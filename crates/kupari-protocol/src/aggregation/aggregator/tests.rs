@@ -27,10 +27,10 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
     let max_bytes = BUNDLE_BYTE_LIMITS.spare_per_second as usize * 11 / 10;
     for second in 0..3 {
         step.now.monotonic_ms = 1_000 * second;
-        let bundle = Bundle { batches: queue.take_batches(&step, chain, |_| false) };
+        let bundle = Bundle { batches: queue.take_batches(&step, chain, 0, |_| false) };
         assert!((max_bytes / 2..max_bytes).contains(&bundle.estimate_size()));
         assert_eq!(bundle.find_batch(honest_payer).is_some(), second == 0);
-        assert!(queue.take_batches(&step, chain, |_| false).is_empty());
+        assert!(queue.take_batches(&step, chain, 0, |_| false).is_empty());
     }
 }
 
@@ -45,7 +45,9 @@ fn batch_with_a_self_payment_is_invalid() {
         payer,
         &[(AccountId(2), 1), (payer, 1)],
     ));
-    assert!(Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone()).is_err());
+    assert!(
+        Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone(), true).is_err()
+    );
     let (mut endorser, bundle) =
         (crate::aggregation::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
     assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.into(), 0).is_err());

@@ -11,10 +11,11 @@ use crate::step::Step;
 const MIN_SERVED_FRACTION: usize = 10;
 
 /// Returns the groups for this member's bundles, or none if all members are near it. Each `attempt` prefers other
-/// collectors.
+/// collectors, and `busy_members` come last.
 pub(in crate::aggregation) fn select_groups(
     step: &Step,
     topology: &Topology,
+    busy_members: &MemberSet,
     attempt: u64,
 ) -> Vec<CollectorGroup> {
     let members = Vec::from_iter(step.membership.registry.accounts());
@@ -23,7 +24,10 @@ pub(in crate::aggregation) fn select_groups(
         topology.has_spare_bandwidth(peer) && step.membership.committee.contains(peer)
     });
     candidates.sort_by_cached_key(|peer| {
-        Digest::compute(Domain::AggregatorRanking, &(step.member, peer, attempt))
+        (
+            busy_members.contains(*peer),
+            Digest::compute(Domain::AggregatorRanking, &(step.member, peer, attempt)),
+        )
     });
     // The other distances of 0 are unmeasured.
     let find_distance_ms = |first, second| {

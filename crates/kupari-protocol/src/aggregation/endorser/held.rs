@@ -48,6 +48,8 @@ pub(super) struct HeldBundle {
     remaining_reduction_count: usize,
     /// Whether this is the first reduction of an examined bundle, which need not wait for its turn.
     pub is_first_reduction: bool,
+    /// Whether a task has started to verify the signatures since the last examination.
+    pub has_verification_task: bool,
 }
 
 impl HeldBundle {
@@ -69,6 +71,7 @@ impl HeldBundle {
             examined_ms: None,
             remaining_reduction_count: MAX_REDUCTION_COUNT,
             is_first_reduction: false,
+            has_verification_task: false,
         }
     }
 
@@ -136,7 +139,17 @@ impl HeldBundle {
         headers.map(|header| (header.payer, header.index)).collect()
     }
 
-    pub fn count_new_batches(&self, step: &Step) -> u64 {
+    /// Returns whether all payers are light accounts.
+    pub fn is_light(&self) -> bool {
+        self.bundle.batches[0].header().payer.is_light()
+    }
+
+    /// Returns the number of new batches of members. Bundles of light accounts go by age, and are not overtaken
+    /// after their verification task, which would then be repeated.
+    pub fn get_base_priority(&self, step: &Step) -> u64 {
+        if self.is_light() {
+            return if self.has_verification_task { u32::MAX.into() } else { 0 };
+        }
         let is_new = |batch: &&Arc<Batch>| {
             batch.header().index > step.state().get_locked_index(batch.header().payer)
         };
@@ -151,6 +164,7 @@ impl HeldBundle {
         is_expected: bool,
     ) -> Result<(), InvalidData> {
         (self.examined_ms, self.is_first_reduction) = (Some(step.now_ms()), false);
+        self.has_verification_task = false;
         let progress = std::mem::replace(&mut self.progress, Progress::Answered);
         let (batches, root) = (&self.bundle.batches, self.tree.root());
         // Anybody can bundle certified batches again. An honest aggregator that does so is only

@@ -11,9 +11,9 @@ use kupari_types::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::LATE_SHARD_TIMEOUT_MS;
 use super::reserves::{MAX_RESERVE_DELAY_FACTOR, SLOW_LINK_BYTES_PER_MS, estimate_forwarding_ms};
 use super::shards::{ReceivedShard, ShardCollector};
+use super::{LATE_SHARD_TIMEOUT_MS, SUSPICION_MS};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
 use crate::aggregation::topology::Topology;
 use crate::chain::fetch_queue::{FetchQueue, FetchReason, URGENT_SPACING_MS};
@@ -58,6 +58,8 @@ enum Progress {
         chain_version: Option<u64>,
     },
     Fetching,
+    /// The cut has passed every batch by a merge, so the bundle cannot be expanded.
+    Passed,
 }
 
 /// What the member's other bundles say about the repair of one.
@@ -87,7 +89,7 @@ pub(crate) struct Announced {
     /// What the attempts have been charged.
     pub(super) fetched_per_mille: u64,
     next_fetch_ms: u64,
-    pub(super) forwarding_ms: u64,
+    forwarding_ms: u64,
     /// When the bundle next asks for a later cut, and when it stops.
     claim_times_ms: Option<Range<u64>>,
     /// When the aggregator is told which shards are missing. `None` afterwards.
@@ -202,6 +204,14 @@ impl Announced {
         matches!(self.progress, Progress::Collecting(_))
     }
 
+    /// Returns whether relays on clear links would have completed the bundle lately.
+    pub(super) fn are_shards_late(&self, now_ms: u64) -> bool {
+        let late_ms = self.notice_ms + 2 * self.forwarding_ms;
+        self.is_expected
+            && self.is_collecting()
+            && (late_ms..late_ms + SUSPICION_MS).contains(&now_ms)
+    }
+
     /// Returns whether late or fetched shards are still likely to make a cut unnecessary. A cut is five times
     /// as large, in the member's log too, and would delay the next shards.
     pub(super) fn expects_shards(&self, step: &mut Step, decoded_ms: u64) -> bool {
@@ -225,6 +235,13 @@ impl Announced {
         false
     }
 
+    /// Returns whether a quorum has signed the bundle before its shards have arrived here.
+    pub(super) fn is_overtaken(&self) -> bool {
+        self.is_expected
+            && self.certificate.is_some()
+            && matches!(self.progress, Progress::Collecting(_))
+    }
+
     /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
     /// notice yet.
     pub(super) fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Bundle> {
@@ -238,7 +255,13 @@ impl Announced {
         }
         // Expansion hashes every payment and the notice is charged for it once, so it is not retried.
         let bundle = expand_bundle(step, recent, batches);
-        self.progress = Progress::Fetching;
+        let is_passed = |IndexedBatch(index, batch): &IndexedBatch| {
+            *index <= step.state().cut().get_index(batch.payer())
+        };
+        self.progress = match bundle.is_none() && batches.iter().all(is_passed) {
+            true => Progress::Passed,
+            false => Progress::Fetching,
+        };
         bundle
     }
 
@@ -253,6 +276,9 @@ impl Announced {
     ) -> bool {
         let RepairHints { fetch_limit, decoded_ms, useful_source, awaits_predecessor, is_lossy } =
             hints;
+        if matches!(self.progress, Progress::Passed) && self.certificate.is_some() {
+            return false;
+        }
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
             && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()

@@ -7,6 +7,7 @@
 
 use kupari_types::AccountId;
 
+use super::SUSPICION_MS;
 use crate::aggregation::topology::Topology;
 
 /// The relays that are asked after a burst.
@@ -66,6 +67,14 @@ impl BurstMeter {
     /// Returns whether several recent bursts in a row were slow.
     pub fn is_uplink_slow(&self, now_ms: u64) -> bool {
         now_ms < self.slow_until_ms
+    }
+
+    /// Returns whether several replies to the latest burst have lately become overdue.
+    pub(super) fn is_burst_late(&self, now_ms: u64) -> bool {
+        let is_late =
+            |&&(_, due_ms): &&(AccountId, u64)| (due_ms..due_ms + SUSPICION_MS).contains(&now_ms);
+        self.awaited.len() >= MAX_OVERDUE_COUNT
+            && self.awaited.iter().filter(is_late).count() >= MAX_OVERDUE_COUNT / 2
     }
 
     fn count_overdue(&self, now_ms: u64) -> usize {

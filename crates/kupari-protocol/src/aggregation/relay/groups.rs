@@ -47,6 +47,7 @@ struct Region {
 
 struct Planner<'a, F> {
     plan: &'a Plan,
+    exempt: &'a MemberSet,
     get_distance_ms: F,
 }
 
@@ -56,14 +57,15 @@ pub(super) fn get_max_shards_per_relay(plan: &Plan) -> usize {
 }
 
 /// Returns groups that contain each of `recipients` once, or none if those are too few. The
-/// recipients are also the possible relays, in order of preference. `get_distance_ms` takes a
-/// recipient and a relay.
+/// recipients that are not `exempt` are also the possible relays, in order of preference.
+/// `get_distance_ms` takes a recipient and a relay.
 pub(super) fn form_groups(
     plan: &Plan,
     recipients: &[AccountId],
+    exempt: &MemberSet,
     get_distance_ms: impl Fn(AccountId, AccountId) -> u32,
 ) -> Vec<Group> {
-    let planner = Planner { plan, get_distance_ms };
+    let planner = Planner { plan, exempt, get_distance_ms };
     let mut groups = planner.split_regions(&planner.find_regions(recipients));
     if !groups.is_empty() {
         planner.assign_recipients(&mut groups, recipients);
@@ -122,7 +124,9 @@ impl<F: Fn(AccountId, AccountId) -> u32> Planner<'_, F> {
         radius_ms: u32,
     ) -> Option<Region> {
         let mut candidates = uncovered.clone();
-        candidates.retain(|&relay| (self.get_distance_ms)(center, relay) <= radius_ms);
+        candidates.retain(|&relay| {
+            !self.exempt.contains(relay) && (self.get_distance_ms)(center, relay) <= radius_ms
+        });
         for _ in 0..MAX_REGION_ATTEMPTS {
             if candidates.len() < MIN_REGION_SIZE.min(self.plan.total_count.into()) {
                 break;

@@ -15,13 +15,6 @@ const MAX_AGE_MS: u64 = 4_000;
 const MAX_BUNDLE_COUNT: usize = 64;
 /// The eager parity is enough while fewer than one in this many shards is missing.
 const TOLERATED_LOSS_DIVISOR: u32 = 6;
-/// A shard that takes this much longer than twice its expected time has probably been retransmitted.
-const LATE_MARGIN_MS: u64 = 120;
-/// A bundle is late if this many of its shards are.
-const MIN_LATE_SHARD_COUNT: u32 = 3;
-/// The link is congested if this many bundles turn out late within the period. One stall of a machine delays fewer.
-const LATE_BUNDLE_COUNT: usize = 5;
-const LATE_PERIOD_MS: u64 = 2_000;
 
 struct Arrivals {
     layout: ShardLayout,
@@ -29,9 +22,6 @@ struct Arrivals {
     eager_count: u32,
     /// A bit for each eager shard that has not arrived.
     missing_mask: u64,
-    /// From when a shard is late, and how many have been.
-    late_ms: u64,
-    late_count: u32,
 }
 
 #[derive(Default)]
@@ -40,18 +30,10 @@ pub(super) struct LossMeter {
     bundles: VecDeque<Arrivals>,
     /// It keeps its value while no bundle has the age to count.
     pub is_lossy: bool,
-    /// When the latest bundles turned out to be late, latest first.
-    late_times_ms: VecDeque<u64>,
 }
 
 impl LossMeter {
-    pub fn add_bundle(
-        &mut self,
-        now_ms: u64,
-        plan: &Plan,
-        layout: &ShardLayout,
-        forwarding_ms: u64,
-    ) {
+    pub fn add_bundle(&mut self, now_ms: u64, plan: &Plan, layout: &ShardLayout) {
         if self.bundles.len() == MAX_BUNDLE_COUNT {
             self.bundles.pop_front();
         }
@@ -62,30 +44,17 @@ impl LossMeter {
             notice_ms: now_ms,
             eager_count,
             missing_mask,
-            late_ms: now_ms + 2 * forwarding_ms + LATE_MARGIN_MS,
-            late_count: 0,
         });
     }
 
     /// Takes a shard from a relay.
-    pub fn note_shard(&mut self, now_ms: u64, shard: &ReceivedShard) {
+    pub fn note_shard(&mut self, shard: &ReceivedShard) {
         let bit = 1_u64.checked_shl(shard.get_index().into()).unwrap_or(0);
         for bundle in &mut self.bundles {
             if bundle.missing_mask & bit != 0 && shard.matches_layout(&bundle.layout) {
                 bundle.missing_mask ^= bit;
-                if now_ms >= bundle.late_ms {
-                    bundle.late_count += 1;
-                    if bundle.late_count == MIN_LATE_SHARD_COUNT {
-                        self.late_times_ms.truncate(LATE_BUNDLE_COUNT - 1);
-                        self.late_times_ms.push_front(now_ms);
-                    }
-                }
             }
         }
-    }
-
-    pub fn are_shards_late(&self, now_ms: u64) -> bool {
-        self.late_times_ms.get(LATE_BUNDLE_COUNT - 1).is_some_and(|ms| now_ms < ms + LATE_PERIOD_MS)
     }
 
     pub fn advance(&mut self, now_ms: u64) {
@@ -105,32 +74,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn link_is_congested_only_after_several_bundles_with_several_late_shards() {
-        let plan = Plan::new(300, 20_000);
-        for (bundle_count, late_count, expected) in [(5, 3, true), (4, 11, false), (9, 2, false)] {
-            let mut meter = LossMeter::default();
-            for index in 0..bundle_count {
-                let (layout, shards) =
-                    create_shards(&[index; 20_000], plan.data_count, plan.total_count);
-                meter.add_bundle(0, &plan, &layout, 40);
-                for (position, shard) in shards.into_iter().enumerate() {
-                    meter.note_shard(if position < late_count { 200 } else { 199 }, &shard.into());
-                }
-            }
-            assert_eq!(meter.are_shards_late(200), expected, "{bundle_count}, {late_count}");
-            assert!(!meter.are_shards_late(200 + LATE_PERIOD_MS));
-        }
-    }
-
-    #[test]
     fn shards_count_as_lost_only_until_they_arrive() {
         let (plan, mut meter) = (Plan::new(300, 20_000), LossMeter::default());
         let (layout, shards) = create_shards(&[1; 20_000], plan.data_count, plan.total_count);
-        meter.add_bundle(0, &plan, &layout, 40);
+        meter.add_bundle(0, &plan, &layout);
         let mut deliver_shards = |now_ms, shard_count| {
-            shards[..shard_count]
-                .iter()
-                .for_each(|shard| meter.note_shard(now_ms, &shard.clone().into()));
+            shards[..shard_count].iter().for_each(|shard| meter.note_shard(&shard.clone().into()));
             meter.advance(now_ms);
             meter.is_lossy
         };

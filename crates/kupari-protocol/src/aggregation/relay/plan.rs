@@ -19,6 +19,8 @@ const DATA_SHARDS_PER_EAGER_PARITY: usize = 5;
 const AFFORDABLE_SHARD_COUNT: usize = 128;
 /// Up to this payload, the aggregator's uplink does not limit the rate of payments.
 const MAX_LIGHT_PAYLOAD_BYTES: usize = 96_000;
+/// More shards per bundle overload the packet processing of a slow two-core aggregator.
+const MAX_LIGHT_SHARD_COUNT: usize = 64;
 
 /// The members form groups. Each shard of a group has a relay of its own.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,7 +57,9 @@ impl Plan {
         let data_count = compute_data_count(payload_bytes).min(max_data_count);
         let total_count = (data_count + data_count / 2 + 4).min(2 * max_data_count);
         let eager_count = data_count + data_count.div_ceil(DATA_SHARDS_PER_EAGER_PARITY);
-        let relay_weight = if payload_bytes <= MAX_LIGHT_PAYLOAD_BYTES { 2 } else { 1 };
+        let is_light = payload_bytes <= MAX_LIGHT_PAYLOAD_BYTES
+            && (2 * member_count * total_count).isqrt() <= MAX_LIGHT_SHARD_COUNT;
+        let relay_weight = if is_light { 2 } else { 1 };
         let group_count = (relay_weight * member_count / total_count).isqrt().max(1);
         Self {
             data_count: data_count as u8,
@@ -86,7 +90,7 @@ mod tests {
         let plans = [5_000, 20_000, 150_000, 2_000_000].map(|bytes| Plan::new(300, bytes));
         let counts = plans
             .map(|plan| (plan.data_count, plan.eager_count, plan.total_count, plan.group_size));
-        assert_eq!(counts, [(3, 4, 8, 38), (9, 11, 17, 60), (16, 20, 28, 100), (32, 39, 52, 150)]);
+        assert_eq!(counts, [(3, 4, 8, 50), (9, 11, 17, 75), (16, 20, 28, 100), (32, 39, 52, 150)]);
     }
 
     #[test]

@@ -31,7 +31,9 @@ pub(super) fn estimate_forwarding_ms(
     let burst_bytes =
         plan.group_size as u64 * u64::from(layout.payload_bytes) / u64::from(plan.data_count);
     let distance_ms = topology.get_nth_distance_ms(plan.eager_count.into());
-    SCHEDULING_DELAY_MS + u64::from(distance_ms) + burst_bytes / SLOW_LINK_BYTES_PER_MS
+    SCHEDULING_DELAY_MS.max(topology.sharing_delay_ms)
+        + u64::from(distance_ms)
+        + burst_bytes / SLOW_LINK_BYTES_PER_MS
 }
 
 pub(super) struct Reserve {

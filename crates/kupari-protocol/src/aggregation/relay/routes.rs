@@ -51,8 +51,9 @@ impl Routes {
         topology: &Topology,
         plan: Plan,
         reachable_peers: Vec<AccountId>,
+        signers: &MemberSet,
     ) -> Arc<[Group]> {
-        let omitted = list_omitted_peers(membership, topology, &reachable_peers);
+        let omitted = list_omitted_peers(membership, topology, &reachable_peers, signers);
         let recipients: MemberSet =
             reachable_peers.into_iter().filter(|&peer| !omitted.contains(peer)).collect();
         if now.monotonic_ms >= self.complaints_until_ms {
@@ -60,7 +61,9 @@ impl Routes {
         }
         let period = now.unix_ms / RELAY_PERIOD_MS;
         self.ranking.take_if(|(ranked_period, ranking)| {
-            *ranked_period != period || ranking.len() != membership.committee.member_count()
+            *ranked_period != period
+                || ranking.len() != membership.committee.member_count()
+                || !ranking.iter().all(|&member| membership.committee.contains(member))
         });
         let create_ranking = || (period, rank_relays(membership, now.unix_ms));
         let mut ranked = self.ranking.get_or_insert_with(create_ranking).1.clone();
@@ -69,14 +72,21 @@ impl Routes {
             self.rotation_per_mille = (self.rotation_per_mille + ROTATION_PER_MILLE) % 1_000;
             let offset = ranked.len() * self.rotation_per_mille / 1_000;
             ranked.rotate_left(offset);
+            let busy = topology.busy_reports.list_busiest(now.monotonic_ms, ranked.len());
+            ranked.sort_by_key(|&member| busy.contains(member));
         }
-        ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
+        ranked.sort_by_key(|&member| {
+            (!topology.has_spare_bandwidth(member), !signers.contains(member))
+        });
         let get_distance_ms = |member: AccountId, relay: AccountId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
             if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
         };
-        form_groups(&plan, &ranked, get_distance_ms).into()
+        // If most members are congested, the others could not relay for them.
+        let can_relieve = 3 * topology.relieved.len() <= 2 * ranked.len();
+        let exempt = if can_relieve { &topology.relieved } else { &MemberSet::default() };
+        form_groups(&plan, &ranked, exempt, get_distance_ms).into()
     }
 
     /// Gives `member` its nearest relays again. After congestion, relays from further away would keep
@@ -130,14 +140,16 @@ pub(super) fn count_remote_recipients(
 }
 
 /// Returns the overloaded ones of `reachable_peers`, or none if a quorum needs any of them.
+/// Only the recent `signers` among those peers count toward it, because f others may be connected and silent.
 pub(super) fn list_omitted_peers(
     membership: &Membership,
     topology: &Topology,
     reachable_peers: &[AccountId],
+    signers: &MemberSet,
 ) -> MemberSet {
     let is_overloaded = |peer: &AccountId| topology.get_quality(*peer) == LinkQuality::Overloaded;
     let overloaded: MemberSet = reachable_peers.iter().copied().filter(is_overloaded).collect();
-    let has_quorum =
-        1 + reachable_peers.len() - overloaded.len() >= membership.committee.quorum_size();
+    let signer_count = signers.iter().filter(|&signer| !overloaded.contains(signer)).count();
+    let has_quorum = 1 + signer_count >= membership.committee.quorum_size();
     if has_quorum { overloaded } else { MemberSet::default() }
 }

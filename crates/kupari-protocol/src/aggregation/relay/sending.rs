@@ -38,6 +38,10 @@ impl Relay {
         Arc::new(BundleNotice { root, digest, layout, sequence: self.sequence })
     }
 
+    fn list_recent_signers(&self, peers: &[AccountId]) -> MemberSet {
+        peers.iter().copied().filter(|&peer| self.is_recent_signer(peer)).collect()
+    }
+
     /// Sends `from` the notice of `root`, and from now on every other one.
     pub fn handle_notice_request(&mut self, step: &mut Step, from: AccountId, root: &Digest) {
         if let Some(served) = self.served.iter_own().find(|served| served.notice.root == *root) {
@@ -66,8 +70,9 @@ impl Relay {
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
     /// it fetch the bundle if it has recovered.
     pub(super) fn send_copies(&mut self, step: &mut Step, ranking: &Ranking, bundle: Arc<Bundle>) {
-        let omitted =
-            list_omitted_peers(&step.membership, &ranking.topology, &step.list_reachable_peers());
+        let peers = step.list_reachable_peers();
+        let signers = self.list_recent_signers(&peers);
+        let omitted = list_omitted_peers(&step.membership, &ranking.topology, &peers, &signers);
         if omitted.is_empty() {
             return step.broadcast(AggregationMessage::Bundle(bundle));
         }
@@ -108,7 +113,9 @@ impl Relay {
         let payload = encode_payload(bundle);
         let plan = Plan::new(step.membership.registry.account_count(), payload.len());
         let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
-        let groups = self.routes.select_groups(step.now, &step.membership, topology, plan, peers);
+        let signers = self.list_recent_signers(&peers);
+        let groups =
+            self.routes.select_groups(step.now, &step.membership, topology, plan, peers, &signers);
         let remote_count = count_remote_recipients(topology, step.member, &groups);
         if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
             return None;

@@ -48,6 +48,8 @@ pub(crate) struct LocalConditions {
     /// Whether its uplink has delayed the shards of its own bundles.
     pub is_uplink_slow: bool,
     pub is_turn_near: bool,
+    /// Whether rounds are mostly work. A test would then measure the peers' cores, and add to their load.
+    pub is_cpu_bound: bool,
 }
 
 pub(crate) struct LinkReporter {
@@ -57,6 +59,7 @@ pub(crate) struct LinkReporter {
     delays_ms: [u32; 2],
     distant_since_ms: Option<u64>,
     published_ms: u64,
+    polled_ms: u64,
     /// Varies by report, so that members that started together do not keep testing together.
     interval_ms: u64,
     /// In seconds. Separate, so that changing distances cannot hold back a change of quality.
@@ -100,6 +103,7 @@ impl LinkReporter {
             delays_ms: [0; 2],
             distant_since_ms: None,
             published_ms: 0,
+            polled_ms: 0,
             interval_ms: 0,
             quality_limit: RateLimit::new(1, (MAX_REPORT_BURST - 1) * QUALITY_INTERVAL_S),
             update_limit: RateLimit::new(1, (MAX_REPORT_BURST - 1) * UPDATE_INTERVAL_S),
@@ -125,6 +129,7 @@ impl LinkReporter {
         conditions: LocalConditions,
         nonce: u64,
     ) -> Option<Arc<LinkReport>> {
+        self.test.take_if(|_| conditions.is_cpu_bound);
         if let Some(mut test) =
             self.test.take_if(|test| now_ms >= test.started_ms + TEST_DURATION_MS)
         {
@@ -162,11 +167,17 @@ impl LinkReporter {
         let is_new_quality = published.is_none_or(|report| report.quality != quality);
         // The distances of a full link change with its queue, and each report adds to that queue.
         let is_outdated = quality < LinkQuality::LowBandwidth
-            && (is_latest_slow
+            && (is_latest_slow && !conditions.is_cpu_bound
                 || published.is_some_and(|report| {
                     have_distances_changed(&report.distances, &topology.distances)
                 }));
-        let is_periodic = now_ms >= self.published_ms + interval_ms;
+        if conditions.is_cpu_bound && quality == LinkQuality::Good {
+            // Postponing the period keeps the members' tests apart when the load ends.
+            self.published_ms += now_ms - self.polled_ms.max(self.published_ms);
+        }
+        self.polled_ms = now_ms;
+        let is_periodic = now_ms >= self.published_ms + interval_ms
+            && !(conditions.is_cpu_bound && quality == LinkQuality::Good);
         let is_due = is_new_quality || is_outdated || is_periodic;
         let (limit, cost_s) = match is_new_quality {
             true => (&mut self.quality_limit, QUALITY_INTERVAL_S),

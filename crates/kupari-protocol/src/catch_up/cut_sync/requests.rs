@@ -5,6 +5,7 @@
 //!
 //! - It asks near peers, one at a time. The timeout doubles while none answers, and is at least
 //!   three times what the last answer took.
+//! - While its link is clear, it does not wait for that timeout: see [`hedging`].
 //! - Near peers may all be behind or Byzantine, so a share of the repeated requests goes further,
 //!   also one at a time. The share starts at one request per neighborhood, and grows to a half while
 //!   the member stays behind, whatever the answers contain.
@@ -15,6 +16,7 @@
 //!   until updates arrive faster than the shards would.
 
 mod backoff;
+mod hedging;
 mod overload;
 
 use std::collections::BTreeSet;
@@ -24,6 +26,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use self::backoff::{Backoff, IDLE_RESET_MS, QUICK_ANSWER_MS};
+use self::hedging::{HEDGE_COUNT, Hedging, URGENT_HEDGE_COUNT};
 use self::overload::{OVERLOAD_DELAY_MS, OverloadDetector, Transfer};
 use crate::aggregation::topology::RepairSources;
 use crate::chain::fetch_queue::{FetchQueue, URGENT_SPACING_MS};
@@ -74,6 +77,9 @@ pub(crate) struct RequestScheduler {
     /// The urgent requests since the member was last known to be up to date.
     urgent_attempt_count: usize,
     overload: OverloadDetector,
+    hedging: Hedging,
+    /// Whether neither round trips nor shards show queueing delay.
+    pub is_link_clear: bool,
     /// Set while an unlimited request has preceded the first claim.
     claimant_request_ms: Option<u64>,
 }
@@ -81,6 +87,14 @@ pub(crate) struct RequestScheduler {
 impl RequestScheduler {
     pub fn is_overloaded(&self) -> bool {
         self.overload.is_overloaded
+    }
+
+    pub fn cancel_claimant_request(&mut self) {
+        self.claimant_request_ms = None;
+    }
+
+    pub fn clear_overload(&mut self) {
+        self.overload = OverloadDetector::default();
     }
 
     /// Returns the time that the latest answer took, or 0 if it was quick.
@@ -109,7 +123,13 @@ impl RequestScheduler {
 
     /// Returns whether an update from `peer` was asked for. `equivalent_ms` is the time in which the
     /// present load sends a member as many bytes of shards.
-    pub fn handle_answer(&mut self, now_ms: u64, peer: AccountId, equivalent_ms: u64) -> bool {
+    pub fn handle_answer(
+        &mut self,
+        now_ms: u64,
+        peer: AccountId,
+        equivalent_ms: u64,
+        is_useful: bool,
+    ) -> bool {
         let Some(request) = self.take_outstanding(peer) else { return false };
         if let Some(backoff) = self.get_backoff(request.kind) {
             backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
@@ -121,6 +141,15 @@ impl RequestScheduler {
             self.slow_peers.remove(&peer);
         }
         if kind == RequestKind::Regular {
+            match is_useful {
+                true => self.hedging.handle_useful_answer(
+                    now_ms,
+                    peer,
+                    sent_ms,
+                    (now_ms - sent_ms).saturating_sub(propagation_ms),
+                ),
+                false => self.hedging.handle_empty_answer(now_ms, sent_ms),
+            }
             // A small update needs fewer round trips than `propagation_ms` allows.
             let duration_ms = (now_ms - sent_ms).saturating_sub(propagation_ms / 2);
             tracing::debug!(peer = peer.0, duration_ms, equivalent_ms, "received a cut");
@@ -145,14 +174,18 @@ impl RequestScheduler {
 
     /// Returns when [`Self::poll_request`] may next return a request.
     pub fn get_deadline_ms(&self, claims: &FetchQueue) -> u64 {
-        self.claimant_request_ms.unwrap_or(u64::MAX).min(self.get_unlimited_request_ms(claims))
+        let claimant_request_ms = self.claimant_request_ms.unwrap_or(u64::MAX);
+        claimant_request_ms
+            .min(self.get_unlimited_request_ms(claims))
+            .min(self.hedging.get_deadline_ms())
     }
 
     fn get_unlimited_request_ms(&self, claims: &FetchQueue) -> u64 {
         if claims.is_empty() && !self.overload.is_overloaded {
             return u64::MAX;
         }
-        let spacing_ms = if claims.is_urgent() { URGENT_SPACING_MS } else { SPACING_MS };
+        let is_urgent = claims.is_urgent() && !self.hedging.is_futile;
+        let spacing_ms = if is_urgent { URGENT_SPACING_MS } else { SPACING_MS };
         self.sent_ms.map_or(0, |sent_ms| self.regular.ready_ms().max(sent_ms + spacing_ms))
     }
 
@@ -167,24 +200,39 @@ impl RequestScheduler {
     ) -> Option<(AccountId, CutScope)> {
         let (peer, kind) = match self.pop_claimant(now_ms, claims) {
             Some(claimant) => (claimant, RequestKind::Small),
-            None if self.get_unlimited_request_ms(claims) > now_ms => return None,
+            None if self.get_unlimited_request_ms(claims) > now_ms => {
+                return self.poll_hedge(now_ms, sources, rng).map(|peer| (peer, CutScope::Full));
+            }
             None => self.choose_source(now_ms, claims, sources, rng)?,
         };
-        // The latest round trip includes queueing delay, and would make a congested answer quick.
-        let propagation_ms =
-            ROUND_TRIPS_PER_UPDATE * u64::from(sources.get_base_round_trip_ms(peer));
+        let propagation_ms = compute_propagation_ms(sources, peer);
+        // Otherwise silence says only that the peers are faulty.
+        let is_link_suspect = !self.is_link_clear || self.regular.answer_duration_ms > 0;
         let scope = match kind {
             RequestKind::Small => CutScope::Small,
-            _ if self.regular.has_waited(now_ms, QUICK_ANSWER_MS + propagation_ms) => {
-                CutScope::Compact
-            }
+            _ if self.regular.slow_request_count() > 0 => CutScope::Compact,
             _ if self.overload.needs_compact_updates(now_ms) => CutScope::Compact,
-            _ if sources.near.contains(&peer) => CutScope::Full,
+            _ if sources.near.contains(&peer)
+                || self.hedging.find_recent_source(now_ms) == Some(peer) =>
+            {
+                CutScope::Full
+            }
             _ => CutScope::Compact,
         };
         self.overload.is_overloaded |= kind == RequestKind::Regular
+            && is_link_suspect
             && self.regular.suggests_slow_link()
             && self.regular.has_waited(now_ms, OVERLOAD_DELAY_MS + propagation_ms);
+        if kind != RequestKind::Small {
+            let hedge_count = match claims.is_urgent() {
+                _ if is_link_suspect || self.overload.needs_compact_updates(now_ms) => 0,
+                // Round trips show the start of a congestion only seconds later.
+                _ if self.regular.slow_request_count() > 0 => 0,
+                true => URGENT_HEDGE_COUNT,
+                false => HEDGE_COUNT,
+            };
+            self.hedging.handle_request(now_ms, propagation_ms, hedge_count);
+        }
         if let Some(backoff) = self.get_backoff(kind) {
             backoff.handle_request(now_ms, propagation_ms);
             self.slow_peers.insert(peer);
@@ -192,16 +240,54 @@ impl RequestScheduler {
             (self.sent_ms, self.claimant_request_ms) =
                 (Some(now_ms), Some(now_ms + CLAIMANT_DELAY_MS));
         }
+        self.add_outstanding(now_ms, peer, kind, propagation_ms);
+        Some((peer, scope))
+    }
+
+    fn add_outstanding(
+        &mut self,
+        sent_ms: u64,
+        peer: AccountId,
+        kind: RequestKind,
+        propagation_ms: u64,
+    ) {
         self.take_outstanding(peer);
         let follows_applied_bundle = std::mem::take(&mut self.has_applied_bundle);
         self.outstanding.push(Outstanding {
             peer,
             kind,
-            sent_ms: now_ms,
+            sent_ms,
             propagation_ms,
             follows_applied_bundle,
         });
-        Some((peer, scope))
+    }
+
+    /// Returns a further peer to ask, if that is due.
+    fn poll_hedge(
+        &mut self,
+        now_ms: u64,
+        sources: &RepairSources<'_>,
+        rng: &mut impl Rng,
+    ) -> Option<AccountId> {
+        if now_ms < self.hedging.get_deadline_ms() {
+            return None;
+        }
+        // A whole site may lack what the member needs.
+        let mut candidates = if self.hedging.is_last_hedge() {
+            sources.list_far_peers()
+        } else {
+            sources.near.clone()
+        };
+        candidates.retain(|peer| !self.slow_peers.contains(peer));
+        let Some(&peer) = candidates.choose(rng) else {
+            self.hedging.cancel_hedges();
+            return None;
+        };
+        let propagation_ms = compute_propagation_ms(sources, peer);
+        self.hedging.handle_hedge(now_ms, propagation_ms);
+        self.slow_peers.insert(peer);
+        self.add_outstanding(now_ms, peer, RequestKind::Regular, propagation_ms);
+        Some(peer)
     }
 
     /// Removes the first claim if it is due, and returns its peer unless a request would be wasted.
@@ -229,6 +315,15 @@ impl RequestScheduler {
             self.overload.is_overloaded &= !sources.all.is_empty();
         }
         let slow_count = self.regular.slow_request_count();
+        // The near peers would have the same updates only later.
+        if let Some(source) = self.hedging.find_recent_source(now_ms)
+            && self.is_link_clear
+            && slow_count == 0
+            && sources.list_far_peers().contains(&source)
+            && !rng.random_ratio(1, 4)
+        {
+            return Some((source, RequestKind::Regular));
+        }
         let may_go_further = !is_first
             && !self.overload.is_overloaded
             && slow_count == 0
@@ -257,9 +352,17 @@ impl RequestScheduler {
         // Otherwise the few peers that were not asked during an outage would get every request.
         if candidates.iter().any(is_responsive) && !rng.random_ratio(1, 4) {
             candidates.retain(is_responsive);
+            if let Some(source) = self.hedging.useful_source.filter(|it| candidates.contains(it)) {
+                return Some((source, kind));
+            }
         }
         Some((*candidates.choose(rng)?, kind))
     }
+}
+
+/// Excludes queueing delay, which would make a congested answer quick.
+fn compute_propagation_ms(sources: &RepairSources<'_>, peer: AccountId) -> u64 {
+    ROUND_TRIPS_PER_UPDATE * u64::from(sources.get_base_round_trip_ms(peer))
 }
 
 #[cfg(test)]

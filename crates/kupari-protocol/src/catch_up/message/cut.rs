@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::SignedView;
-use kupari_types::{CutEntry, Head, HeadIndexes, PaymentList};
+use kupari_types::{CutEntry, Head, HeadIndexes, PackedBatches, PaymentList};
+
+/// The most batches in an update. Further payers get an entry.
+pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 
 /// Asks for the part of the receiver's cut that the sender lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +27,7 @@ pub enum CutScope {
     Full,
     /// For each payer, the missing batches or its head with totals, whichever is smaller.
     Compact,
-    /// Like `Full`, but the answer is empty if it would exceed 4 KiB.
+    /// Like `Full`, but without the receiver's own latest bundles, and empty if it would exceed 16 KiB.
     Small,
 }
 
@@ -37,4 +40,28 @@ pub struct CutUpdate {
     pub batches: Vec<(Arc<Head>, PaymentList)>,
     /// The sender's ledger view, if that is above the request's `view_height`.
     pub view: Option<SignedView>,
+    /// Replaces `batches` on the wire, if they are many.
+    pub packed_batches: Option<PackedBatches>,
+    /// Whether the sender gives the update the priority of live traffic.
+    #[borsh(skip)]
+    pub is_urgent: bool,
+}
+
+impl CutUpdate {
+    /// Packs `batches` if they are many. Their heads must be verified.
+    pub(crate) fn pack_batches(&mut self) {
+        if self.batches.len() >= PackedBatches::MIN_COUNT {
+            let batches = std::mem::take(&mut self.batches);
+            let batches = batches.iter().map(|(head, payments)| (&**head, payments));
+            self.packed_batches = Some(PackedBatches::new(batches));
+        }
+    }
+
+    /// Restores `batches` from `packed_batches`, if those are present.
+    pub fn unpack_batches(&mut self) -> std::io::Result<()> {
+        if let Some(packed) = self.packed_batches.take() {
+            self.batches = packed.unpack(MAX_UPDATE_BATCHES)?;
+        }
+        Ok(())
+    }
 }

@@ -20,14 +20,27 @@ impl Wave {
         (self.started_ms, self.certified_count, self.round_ms) = (now_ms, payer_count, round_ms);
     }
 
+    /// Returns the usual time between two certificates.
+    pub fn get_cycle_ms(&self) -> u64 {
+        2 * self.round_ms
+    }
+
     /// Returns when an aggregator stops waiting for the wave, however little of it has arrived.
     pub fn get_deadline_ms(&self) -> u64 {
         self.started_ms + self.round_ms * 3 / 2
     }
 
     /// Returns when an aggregator with the batches of `payer_count` payers, the last of which arrived at
-    /// `last_arrival_ms`, stops waiting for the wave.
-    pub fn get_launch_time_ms(&self, payer_count: usize, last_arrival_ms: u64) -> u64 {
+    /// `last_arrival_ms`, stops waiting for the wave. `early_count` of them came before the wave began.
+    pub fn get_launch_time_ms(
+        &self,
+        payer_count: usize,
+        early_count: usize,
+        last_arrival_ms: u64,
+    ) -> u64 {
+        // If those passed for the wave, two halves of the payers would keep alternating, at twice the fixed cost.
+        let payer_count =
+            payer_count.saturating_sub(early_count.saturating_sub(self.expected_count / 4));
         if 4 * payer_count < 3 * self.expected_count {
             return self.get_deadline_ms();
         }
@@ -36,5 +49,19 @@ impl Wave {
         let missing_count = self.expected_count.saturating_sub(payer_count) as u64;
         let pause_32nds = 1 + 12 * missing_count / self.expected_count.max(1) as u64;
         self.get_deadline_ms().min(last_arrival_ms + self.round_ms * pause_32nds / 32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payers_that_missed_the_previous_bundle_do_not_pass_for_the_wave() {
+        let mut wave = Wave::default();
+        (0..2).for_each(|_| wave.start_next(1_000, 200, 320));
+        assert_eq!(wave.get_launch_time_ms(200, 0, 1_100), 1_110);
+        assert_eq!(wave.get_launch_time_ms(200, 200, 900), wave.get_deadline_ms());
+        assert_eq!(wave.get_launch_time_ms(400, 200, 1_100), 1_110);
     }
 }

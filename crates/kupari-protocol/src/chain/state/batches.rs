@@ -2,36 +2,54 @@
 
 use std::sync::Arc;
 
-use kupari_types::{AccountId, Batch, Certificate, Cut, Head, HeaderBody, MerkleTree};
+use kupari_types::{AccountId, Batch, Certificate, Cut, Digest, Head, HeaderBody, MerkleTree};
 
 use super::{ChainEvent, ChainObserver};
 use crate::safety::Abstention;
 use crate::state::{MemberState, Recovery};
+
+/// Returns the heads of `batches`, which are the leaves of `tree` that are not among the `repeated` ones.
+pub(in crate::chain) fn create_heads(
+    batches: &[Arc<Batch>],
+    repeated: &[(u32, Digest)],
+    certificate: &Arc<Certificate>,
+    tree: &MerkleTree,
+) -> Vec<Arc<Head>> {
+    assert_eq!(tree.root(), certificate.root, "tree is that of the certified bundle");
+    let indexes = (0..).filter(|index| repeated.binary_search_by_key(index, |it| it.0).is_err());
+    let create_head = |(batch, index): (&Arc<Batch>, u32)| {
+        Arc::new(Head::new(batch, certificate, tree, index as usize))
+    };
+    batches.iter().zip(indexes).map(create_head).collect()
+}
 
 impl MemberState {
     pub(crate) fn certify_locks(
         &mut self,
         certificate: &Arc<Certificate>,
         payers: &[AccountId],
+        repeated: &[(u32, Digest)],
         heads: &[Arc<Head>],
         observer: &mut ChainObserver<'_>,
     ) {
         let get_locks = |run: &[AccountId]| &self.get_locked_chain(run[0]).batches[..run.len()];
         let batches = Vec::from_iter(payers.chunk_by(PartialEq::eq).flat_map(get_locks).cloned());
-        self.apply_bundle_batches(certificate, &batches, heads, observer);
+        self.apply_bundle_batches(certificate, &batches, repeated, heads, observer);
     }
 
-    /// Applies the `batches` of a whole bundle, and derives their `heads` if those are empty.
+    /// Applies the `batches` of a bundle whose other leaves are `repeated`, and derives their `heads` if those are empty.
     pub(crate) fn apply_bundle_batches(
         &mut self,
         certificate: &Arc<Certificate>,
         batches: &[Arc<Batch>],
+        repeated: &[(u32, Digest)],
         heads: &[Arc<Head>],
         observer: &mut ChainObserver<'_>,
     ) {
         let heads = if heads.is_empty() {
-            let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
-            Head::create_all(batches, certificate, &tree)
+            let mut leaves = Vec::from_iter(batches.iter().map(|batch| *batch.digest()));
+            repeated.iter().for_each(|&(index, digest)| leaves.insert(index as usize, digest));
+            create_heads(batches, repeated, certificate, &MerkleTree::new(leaves))
         } else {
             heads.to_vec()
         };

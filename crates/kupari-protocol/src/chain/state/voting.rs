@@ -88,13 +88,22 @@ impl MemberState {
         }
     }
 
+    /// Returns whether the member is neither in a recovery nor has an abstention.
+    pub fn has_recovered(&self) -> bool {
+        self.chain.recovery.is_none() && self.chain.abstention.is_none()
+    }
+
+    /// Returns whether the account of `payer` is active, and the member abstains on it.
+    pub fn abstains_on_active(&self, payer: AccountId) -> bool {
+        let (cut, view) = (&self.chain.cut, &self.chain.ledger);
+        self.chain.abstention.is_some_and(|abstention| abstention.covers(cut, view, payer))
+            && view.get_account(payer).status == AccountStatus::Active
+    }
+
     /// Iterates over the members with an active account on which the member abstains.
     pub fn iter_abstained_payers(&self) -> impl Iterator<Item = AccountId> {
-        (0..).map(AccountId).take(self.chain.cut.account_count()).filter(|&payer| {
-            self.chain.abstention.is_some_and(|abstention| {
-                abstention.covers(&self.chain.cut, &self.chain.ledger, payer)
-            }) && self.chain.ledger.get_account(payer).status == AccountStatus::Active
-        })
+        let members = (0..).map(AccountId).take(self.chain.cut.account_count());
+        members.filter(|&payer| self.abstains_on_active(payer))
     }
 
     /// Notes that the member may have forgotten what it endorsed at the indexes that are certified.

@@ -7,18 +7,24 @@
 //! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
 //! copy of the ids, without which it holds every payment. So remittances also go into the member's
 //! state, where they outlast its leader: on arrival, or with the lock if they are large. Those that are
-//! stored or locked do not expire.
+//! stored or locked do not expire, and neither do those of a payer that is disconnected or being sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{AccountId, Batch, MAX_BATCH_PAYMENTS, Remittance, RemittanceProof, Usage};
+use kupari_types::{
+    AccountId, Batch, MAX_BATCH_PAYMENTS, Remittance, RemittanceProof, Usage, get_generation,
+};
 use rand::seq::IndexedRandom;
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::record::ChainRecord;
+use crate::feed::record::FeedRecord;
+use crate::feed::state::unmatched::MAX_UNMATCHED_BYTES;
+use crate::message::ChainMessage;
+use crate::message::Direction::Incoming;
 use crate::step::Step;
 
 /// How many batches beyond its head a payer's remittances are kept for.
@@ -33,14 +39,28 @@ const MAX_TOTAL_STORED_BYTES: usize = 24 << 20;
 const MAX_STORED_BYTES_PER_PAYMENT: usize = 2 << 10;
 /// The least time before a member looks for the certificate of a payer that it has no link to.
 const MIN_POLL_DELAY_MS: u64 = 50;
+/// The payer is first queried after this fraction of the time until the fetch.
+const QUERY_DELAY_DIVISOR: u64 = 4;
 
 struct Entry {
     proof: RemittanceProof,
     memory_bytes: usize,
-    /// When the payer is asked for the certificate, if it has not arrived.
+    /// When the member looks for the certificate, if it has not arrived.
     fetch_ms: u64,
+    /// When the payer is next asked whether there is one, and the time from that query to the next.
+    query_ms: u64,
+    query_delay_ms: u64,
     received_ms: u64,
     encoded_bytes: usize,
+}
+
+/// What became of a proof whose index the cut has reached.
+pub(super) enum Attachment {
+    Attached,
+    /// The batch has remittances already, or commits to others.
+    Rejected,
+    /// No undelivered batch has the index.
+    UnknownBatch(RemittanceProof),
 }
 
 pub(super) struct EarlyRemittances {
@@ -70,24 +90,40 @@ impl EarlyRemittances {
         early
     }
 
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.unverified_bytes.add_accounts(account_count);
+    }
+
+    /// Returns the entry's first deadline.
     pub fn insert_proof(
         &mut self,
         step: &Step,
         key: (AccountId, u64),
         proof: RemittanceProof,
         fetch_ms: u64,
-    ) {
+    ) -> u64 {
         let ((payer, index), now_ms) = (key, step.now_ms());
         let memory_bytes = estimate_memory_bytes(&proof);
         if index > step.state().cut().get_index(payer) + INDEX_WINDOW
             || proof.payment_count() > MAX_BATCH_PAYMENTS
         {
-            return;
+            return u64::MAX;
         }
         self.remove_entry(key);
         self.unstored_payers.insert(payer);
         let encoded_bytes = get_encoded_size(&proof);
-        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, encoded_bytes };
+        let query_delay_ms =
+            (fetch_ms.saturating_sub(now_ms) / QUERY_DELAY_DIVISOR).max(MIN_POLL_DELAY_MS);
+        let query_ms = now_ms + query_delay_ms;
+        let entry = Entry {
+            proof,
+            memory_bytes,
+            fetch_ms,
+            query_ms,
+            query_delay_ms: query_delay_ms / 2,
+            received_ms: now_ms,
+            encoded_bytes,
+        };
         self.entries.insert(key, entry);
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
@@ -99,23 +135,37 @@ impl EarlyRemittances {
         {
             self.remove_entry(key);
         }
+        query_ms.min(fetch_ms)
     }
 
-    /// Passes the proofs of applied batches to `attach`, which returns whether a proof is genuine.
+    /// Passes the proofs of applied batches to `attach`, and keeps those whose batches a merge may have skipped.
     pub fn attach_proofs(
         &mut self,
-        step: &Step,
-        mut attach: impl FnMut((AccountId, u64), RemittanceProof) -> bool,
+        step: &mut Step,
+        mut attach: impl FnMut((AccountId, u64), RemittanceProof) -> Attachment,
     ) {
-        let cut = step.state().cut();
+        let (cut, mut unmatched) = (step.state().cut(), Vec::new());
         for (key, entry) in
             self.entries.extract_if(.., |&(payer, index), _| index <= cut.get_index(payer))
         {
             self.memory_bytes -= entry.memory_bytes;
-            if attach(key, entry.proof) {
-                self.unverified_bytes.add_units(step.now_ms(), key.0, -(entry.memory_bytes as i64));
+            match attach(key, entry.proof) {
+                Attachment::Attached => {
+                    let units = -(entry.memory_bytes as i64);
+                    self.unverified_bytes.add_units(step.now_ms(), key.0, units);
+                }
+                // A member that is merely behind would write every large proof to its log once more.
+                Attachment::UnknownBatch(proof)
+                    if may_be_skipped(step, key)
+                        && (entry.encoded_bytes <= MAX_UNMATCHED_BYTES
+                            || get_generation(key.1) < get_generation(cut.get_index(key.0))) =>
+                {
+                    unmatched.push(FeedRecord::KeepUnmatchedRemittances(key, proof));
+                }
+                Attachment::UnknownBatch(_) | Attachment::Rejected => {}
             }
         }
+        unmatched.into_iter().for_each(|record| step.record_lazily(record));
     }
 
     /// Stores the proofs above each payer's head. It runs in the step that locks a batch, so
@@ -141,14 +191,26 @@ impl EarlyRemittances {
     }
 
     /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
-    pub fn advance(&mut self, step: &mut Step, fetch_queue: &mut FetchQueue) -> u64 {
-        let mut deadline_ms = u64::MAX;
+    ///
+    /// An aggregator may hide a certificate from the payee. But mostly none exists yet, and all payees wait at once.
+    /// So they first query the payer, which costs much less than a request for a cut.
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        is_link_clear: bool,
+    ) -> u64 {
+        let (mut deadline_ms, mut queried_payer) = (u64::MAX, None);
         self.entries.retain(|&(payer, index), entry| {
             let is_stored = step.state().stored_remittances().contains_key(&(payer, index));
             if is_stored || step.state().find_lock(payer, index).is_some() {
                 entry.received_ms = step.now_ms();
             }
-            let expires_at_ms = entry.received_ms + LIFETIME_MS;
+            let is_sealing = step.state().ledger().get_account(payer).seal.is_some();
+            let expires_at_ms = match is_sealing || !step.peers.is_connected(payer) {
+                true => step.now_ms() + LIFETIME_MS,
+                false => entry.received_ms + LIFETIME_MS,
+            };
             if expires_at_ms <= step.now_ms() {
                 self.memory_bytes -= entry.memory_bytes;
                 return false;
@@ -156,7 +218,18 @@ impl EarlyRemittances {
             if entry.fetch_ms <= step.now_ms() {
                 entry.fetch_certificate(step, fetch_queue, payer, index);
             }
-            deadline_ms = deadline_ms.min(entry.fetch_ms).min(expires_at_ms);
+            if entry.query_ms <= step.now_ms() {
+                entry.query_ms = step.now_ms().saturating_add(entry.query_delay_ms);
+                entry.query_delay_ms =
+                    entry.query_delay_ms.saturating_add(entry.query_delay_ms / 2);
+                // On a congested link the bundle is probably on its way, and a cut would delay it.
+                if is_link_clear && !payer.is_light() && queried_payer != Some(payer) {
+                    step.send(payer, ChainMessage::HeadQuery { index });
+                }
+            }
+            // The payer's later batches wait for this one.
+            queried_payer = Some(payer);
+            deadline_ms = deadline_ms.min(entry.fetch_ms).min(entry.query_ms).min(expires_at_ms);
             true
         });
         step.wake_at(deadline_ms);
@@ -166,6 +239,14 @@ impl EarlyRemittances {
     fn remove_entry(&mut self, key: (AccountId, u64)) {
         self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
     }
+}
+
+/// Returns whether the feed may lack the batch of `payer` at `index`, and has kept nothing of it.
+fn may_be_skipped(step: &Step, (payer, index): (AccountId, u64)) -> bool {
+    let state = step.state();
+    state.get_uncovered_amount(Incoming, payer) > 0
+        && state.unmatched_remittances().get(&payer).is_none_or(|it| !it.contains_key(&index))
+        && state.iter_imported_receipts(payer).all(|it| it.certified.header.index != index)
 }
 
 /// Returns how long a member waits for the certificate that follows the remittances of `payer`.
@@ -277,6 +358,7 @@ mod tests {
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
         let mut step = Step::from_test_network(&TestNetwork::new(300, 0));
         let (mut early, honest_key) = (EarlyRemittances::new(&step), (AccountId(299), 1));
+        (1..300).for_each(|payer| step.peers.set_connected(AccountId(payer), true));
         let filler = create_proof(75);
         let fill_memory = |early: &mut EarlyRemittances, step: &Step| {
             for key in (1..100).flat_map(|payer| {
@@ -305,7 +387,7 @@ mod tests {
         );
 
         step.now.monotonic_ms += LIFETIME_MS;
-        assert_eq!(early.advance(&mut step, &mut FetchQueue::default()), u64::MAX);
+        assert_eq!(early.advance(&mut step, &mut FetchQueue::default(), true), u64::MAX);
         assert_eq!((early.entries.len(), early.memory_bytes), (0, 0));
     }
 }

@@ -42,6 +42,15 @@ impl MemberState {
         latest.filter(|receipt| receipt.certified.header.index > self.chain.cut.get_index(payer))
     }
 
+    /// Returns whether the total in the verified `receipt` shows that the feed lacks it, and nothing before it.
+    pub(crate) fn is_next_receipt(&self, receipt: &Receipt) -> bool {
+        let coverage = self.get_coverage(Incoming, receipt.payer());
+        receipt.get_total_before() == Some(coverage.total)
+            && receipt.get_sequences().start >= coverage.next_sequence
+            && receipt.compute_amount()
+                <= self.get_uncovered_amount(Incoming, receipt.payer()).into()
+    }
+
     /// Returns whether the feed has reported the amount of the verified `receipt`. A payer that
     /// overstates the sum of a gap has it reported before its sequence numbers.
     pub(crate) fn has_reported_receipt(&self, receipt: &Receipt) -> bool {

@@ -255,7 +255,12 @@ fn run_steps(leader: &mut Leader, duration_ms: u64) {
             .unwrap();
         let step = &mut leader.step;
         leader.aggregation.advance_rounds(step, &mut leader.chain);
-        leader.feed.inboxes.advance(step, &mut leader.chain.fetch_queue, &mut leader.feed.backfill);
+        leader.feed.inboxes.advance(
+            step,
+            &mut leader.chain.fetch_queue,
+            &mut leader.feed.backfill,
+            true,
+        );
         leader.catch_up.cut_sync.advance(
             step,
             &mut leader.chain,

@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::{AccountId, Receipt};
 
 use super::meter::MeteredHistory;
 use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
@@ -14,9 +14,13 @@ use crate::catch_up::audit::{
 use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
+use crate::chain::Chain;
+use crate::feed::ancestor_paths::create_ancestor_proof;
 use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
+use crate::feed::record::FeedRecord;
+use crate::feed::row_fetcher::{attach_unmatched, find_bare_receipts};
 use crate::history::catch_damage;
 use crate::history::forgotten::list_sealed_heads;
 use crate::leader::Leader;
@@ -29,6 +33,10 @@ use crate::step::invalid::InvalidData;
 
 /// An audit continues in a later step once it has been charged this much.
 const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;
+/// The charge for building the tree of one batch's rows, or for checking one receipt against remittances.
+const ROW_TREE_BYTES: usize = 64 << 10;
+/// Covers the hashes of a path within the latest run, which reads no history.
+const MIN_ANCESTOR_QUERY_BYTES: usize = 32 << 10;
 
 impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
@@ -49,7 +57,9 @@ impl Leader {
             let step = &mut self.step;
             let result = match job {
                 Job::CatchUp(CatchUpJob::AnswerCutRequest(request)) => {
-                    let update = create_update(step, &self.chain, &request);
+                    let mut update = create_update(step, &self.chain, &self.aggregation, &request);
+                    let topology = &self.aggregation.ranking.topology;
+                    self.catch_up.cut_sync.prepare_answer(step, topology, peer, &mut update);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     step.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
@@ -107,6 +117,36 @@ impl Leader {
                     for head in heads {
                         step.send(peer, CatchUpMessage::AuditHead(head));
                     }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerRowQuery { payer, indexes }) => {
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        find_bare_receipts(committed.history, [payer, peer], &indexes)
+                    });
+                    let receipts = catch_damage(result)?.unwrap_or_default();
+                    let work_bytes = receipts.len() * ROW_TREE_BYTES;
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(work_bytes));
+                    if !receipts.is_empty() {
+                        step.send(peer, FeedMessage::BareReceipts(receipts));
+                    }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::MatchBareReceipts(receipts)) => {
+                    let work_bytes = receipts.len() * ROW_TREE_BYTES;
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        import_bare_receipts(step, &mut self.chain, committed, receipts)
+                    });
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(work_bytes));
+                    catch_damage(result)?.unwrap_or_default();
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerAncestorQuery(query)) => {
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        create_ancestor_proof(committed, query)
+                    });
+                    let proof = catch_damage(result)?.unwrap_or_default().map(Box::new);
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(MIN_ANCESTOR_QUERY_BYTES));
+                    step.send(peer, FeedMessage::AncestorPath(query, proof));
                     Ok(())
                 }
                 Job::Payments(PaymentsJob::StoreFailedIds { suffix, is_urgent }) => {
@@ -185,6 +225,7 @@ impl Leader {
         update: PendingUpdate,
         is_new: bool,
     ) -> Result<(), InvalidData> {
+        let cut_version = self.step.cut_version();
         let progress = update.advance(&mut self.step, &mut self.chain, peer)?;
         if is_new == progress.is_continue() {
             self.catch_up.cut_sync.set_verifying(self.step.now_ms(), is_new);
@@ -193,10 +234,39 @@ impl Leader {
             ControlFlow::Continue(rest) => {
                 self.jobs.push(peer, Job::CatchUp(CatchUpJob::ContinueUpdate(rest)))
             }
-            ControlFlow::Break(change) => self.handle_cut_change(change),
+            ControlFlow::Break(change) => {
+                let is_useful = self.step.cut_version() != cut_version;
+                self.catch_up.cut_sync.handle_update(self.step.now_ms(), is_useful);
+                self.handle_cut_change(change)
+            }
         }
         Ok(())
     }
+}
+
+/// Imports those of the `receipts` that match unmatched remittances, up to the first one that is refused.
+fn import_bare_receipts(
+    step: &mut Step,
+    chain: &mut Chain,
+    committed: &mut Committed<'_>,
+    receipts: Vec<Receipt>,
+) -> io::Result<()> {
+    for receipt in receipts {
+        let Some(receipt) = attach_unmatched(step, receipt) else { continue };
+        if let Err(error) = import_receipt(step, chain, committed, &receipt)? {
+            tracing::debug!(?error, "the unmatched remittances yield no receipt");
+            break;
+        }
+        // As with a payer's page. The importer would wait for proof that no seal has omitted the batch.
+        if step.state().is_next_receipt(&receipt) {
+            step.record(FeedRecord::Deliver(receipt.clone()));
+        }
+        if step.state().has_reported_receipt(&receipt) {
+            let index = Some(receipt.certified.header.index);
+            step.record(FeedRecord::DropUnmatchedRemittances(receipt.payer(), index));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the result of `operation` and the decoded size of the history that it read, which it also

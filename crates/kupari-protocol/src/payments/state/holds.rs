@@ -44,6 +44,20 @@ impl Holds<'_> {
         }
     }
 
+    /// Like [`Holds::find_reason`], for a client. A payment whose failure is deferred waits for the recovery,
+    /// whatever else held it: no approval, release or confirmation affects it any more.
+    pub fn find_shown_reason(
+        &self,
+        queue_index: QueueIndex,
+        request: &PaymentRequest,
+    ) -> Option<HoldReason> {
+        let is_decided = self.state.decided_failures().contains_key(&queue_index);
+        match is_decided && self.state.is_failure_deferred(request) {
+            true => Some(HoldReason::Recovery),
+            false => self.find_reason(queue_index, request),
+        }
+    }
+
     /// Returns what to report for `failure`, which by itself says that the id was never paid.
     ///
     /// A restored payment may have a forgotten one's id too: it may have been accepted after an earlier

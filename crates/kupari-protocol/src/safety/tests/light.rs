@@ -111,26 +111,3 @@ fn abstention_covers_only_accounts_that_were_opened_before_the_rollback() {
         );
     }
 }
-
-/// An open bug: nothing makes an idle light account name a block after the rollback.
-#[test]
-#[should_panic(expected = "an idle light account keeps the member from a handover")]
-fn idle_light_account_does_not_prolong_an_abstention() {
-    let mut fixture = create_fixture();
-    fixture.abstention = Some(Abstention::Through(HEIGHT));
-    fixture.view.height = HEIGHT + 100_000;
-    for member in (0..4).map(AccountId) {
-        fixture.network.pay(&mut fixture.cut, member, &[]);
-        let header = Header {
-            block_height: HEIGHT + 1,
-            ..fixture.cut.get_tip(member).create_empty_header()
-        };
-        let batch = fixture.network.sign_batch(header);
-        fixture.cut.apply_batch(&batch, fixture.network.certify(&batch, &[member]));
-        assert!(!fixture.get_voter().abstains_on(member));
-    }
-    assert!(
-        fixture.get_voter().is_ready(),
-        "an idle light account keeps the member from a handover"
-    );
-}

@@ -204,9 +204,18 @@ fn step_of_the_system_clock_discards_the_answers_from_before_a_hidden_pause() {
 }
 
 #[test]
-fn member_of_300_sends_five_queries_per_second_and_at_most_15_without_answers() {
+fn member_of_300_learns_of_a_pause_that_both_clocks_have_missed_within_a_minute() {
+    let mut fixture = Fixture::start(&TestNetwork::new(300, 0).membership, &[Some(0)], 10);
+    fixture.run_for(2 * QUERY_INTERVAL_MS, 301);
+    fixture.true_ms += 30_000;
+    fixture.run_for(QUERY_INTERVAL_MS, 301);
+    assert!(fixture.contains_true_time());
+}
+
+#[test]
+fn member_of_300_sends_one_query_per_second_and_at_most_15_without_answers() {
     let membership = TestNetwork::new(300, 0).membership;
-    for (source_count, max_rate) in [(301, 5), (200, 5), (0, 15)] {
+    for (source_count, max_rate) in [(301, 1), (200, 1), (0, 15)] {
         let mut fixture = Fixture::start(&membership, &[Some(0)], 10);
         fixture.run_for(QUERY_INTERVAL_MS, source_count);
         let query_count = fixture.run_for(600_000, source_count);

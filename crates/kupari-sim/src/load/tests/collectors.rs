@@ -90,11 +90,52 @@ fn collectors_that_withhold_or_falsify_everything_cost_less_than_a_second() {
 fn slow_aggregator_resigns() {
     let (mut simulation, aggregator, _) = start_turn();
     simulation.members[aggregator].slowdown_factor = SLOWDOWN_FACTOR;
-    let resigned = simulation.collect_messages(5_000, |from, _, message| {
-        matches!(message, PeerMessage::Aggregation(AggregationMessage::Resign)).then_some(from)
-    });
-    assert_eq!(resigned, [aggregator].into());
+    assert_eq!(list_resignations(&mut simulation, 5_000), [aggregator].into());
     let finality =
         simulation.measure_finality(3_000, |it| it.payer != aggregator && it.payee != aggregator);
     assert!(finality.p99_ms < 350, "{finality}");
+}
+
+/// Returns the members that resign within `duration_ms`.
+fn list_resignations(simulation: &mut LoadSimulation, duration_ms: u64) -> BTreeSet<usize> {
+    simulation.collect_messages(duration_ms, |from, _, message| {
+        matches!(message, PeerMessage::Aggregation(AggregationMessage::Resign { .. }))
+            .then_some(from)
+    })
+}
+
+#[test]
+fn members_without_idle_cpu_decline_at_most_two_turns_ahead() {
+    let (mut simulation, aggregator, _) = start_turn();
+    let mut resigned = BTreeSet::new();
+    for _ in 0..5 {
+        simulation.members.iter_mut().for_each(|member| member.inbox.push(Input::IdleCpu(5)));
+        resigned.append(&mut list_resignations(&mut simulation, 200));
+    }
+    assert!(resigned.len() == 2 && !resigned.contains(&aggregator), "{resigned:?}");
+    let finality = simulation.measure_finality(9_500, |_| true);
+    assert!(finality.p99_ms < 350, "{finality}");
+    let successors = list_aggregators(&mut simulation, 300);
+    assert!(successors.len() == 1 && successors.is_disjoint(&resigned), "{successors:?}");
+    assert!(!successors.contains(&aggregator));
+}
+
+#[test]
+fn members_without_idle_cpu_neither_relay_nor_collect_in_the_next_turn() {
+    let (mut simulation, ..) = start_turn();
+    let busy_members = BTreeSet::from_iter(0..9);
+    // The first turn ends, and the next one is under way.
+    for _ in 0..10 {
+        busy_members.iter().for_each(|&it| simulation.members[it].inbox.push(Input::IdleCpu(5)));
+        simulation.run_for(1_000);
+    }
+    let senders = simulation.collect_messages(1_000, |from, _, message| match message {
+        PeerMessage::Aggregation(AggregationMessage::PartialSum(_)) => Some(("collector", from)),
+        PeerMessage::Aggregation(AggregationMessage::Shard(_)) => Some(("relay", from)),
+        _ => None,
+    });
+    assert!(
+        senders.len() > 12 && senders.iter().all(|it| !busy_members.contains(&it.1)),
+        "{senders:?}"
+    );
 }

@@ -1,5 +1,7 @@
 //! Locks and hidden certificates that meet a handover.
 
+use kupari_protocol::message::AggregationMessage;
+use kupari_types::MAX_LOCKED_HEADERS;
 use kupari_types::ledger::FraudProof;
 use kupari_types::legacy::SortedPayments;
 
@@ -36,6 +38,29 @@ fn hidden_certificate_is_paid_when_its_payer_is_evicted_or_slashed() -> Outcome 
         simulation.pass_motion(Motion::Evict(BYZANTINE))?;
         simulation.wait_for_epoch(4)?;
         simulation.wait_for_settled_balance(PAYEE, 2 * DEPOSIT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn hidden_certificate_of_a_full_window_is_paid_when_its_payer_is_evicted_or_slashed() -> Outcome {
+    for is_slashed in [false, true] {
+        let mut simulation = start_with_cheater(7)?;
+        let cut = simulation.checker.chains.cut().clone();
+        let mut payments = [(PAYEE, 1); MAX_LOCKED_HEADERS];
+        payments[0].1 = DEPOSIT + 1 - MAX_LOCKED_HEADERS as u64;
+        let bundles = simulation.lock_window(&payments, &ENDORSERS)?;
+        assert!(simulation.create_certificate(&bundles[MAX_LOCKED_HEADERS - 1]).is_some());
+        if is_slashed {
+            let rival = simulation.create_batch(&cut, BYZANTINE, &[(PAYER, 1)]);
+            let fork = [&rival, &bundles[0].batches[0]].map(|batch| batch.signed().clone());
+            let proof = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(fork.into()));
+            simulation.submit_as_member(PAYER, proof);
+        }
+        simulation.pass_motion(Motion::Evict(BYZANTINE))?;
+        simulation.wait_for_epoch(4)?;
+        simulation.wait_for_settled_balance(PAYEE, 2 * DEPOSIT)?;
+        assert_eq!(simulation.ledger.view().get_account(BYZANTINE).is_slashed, is_slashed);
     }
     Ok(())
 }
@@ -103,5 +128,31 @@ fn lock_in_the_old_format_needs_no_seal_in_a_handover() -> Outcome {
     simulation.wait_for_epoch(2)?;
     assert_eq!(simulation.get_certified_index(BYZANTINE), 1);
     assert_eq!(simulation.list_generations(), [0; 7]);
+    Ok(())
+}
+
+#[test]
+fn locks_in_the_old_format_that_outlast_their_epoch_need_no_seal() -> Outcome {
+    let (mut simulation, payers) = (start_network(create_config(14, 3))?, [0, 1, 2].map(AccountId));
+    let (cut, endorsers) =
+        (simulation.checker.chains.cut().clone(), [3, 4, 5, 6, 7].map(AccountId));
+    // No lock is certified until the members have stopped signing epoch 0.
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Aggregation(AggregationMessage::Endorse { .. }))
+    });
+    let batches = payers.map(|payer| {
+        let header = cut.get_tip(payer).with_legacy_child().create_skip_header(0, [0; 16]);
+        simulation.sign_batch(header, SortedPayments::new([]).into())
+    });
+    simulation.propose_bundle(BYZANTINE, batches.into(), &endorsers);
+    simulation.run_for(300)?;
+    simulation.pass_motion(Motion::SetFaultTolerance(5))?;
+    simulation.wait_for_epoch(1)?;
+    simulation.run_for(3_000)?;
+    assert!(payers.iter().all(|&payer| simulation.get_lock(endorsers[0], payer).is_some()));
+    simulation.network.filter = None;
+    simulation.wait_for_epoch(2)?;
+    assert_eq!(payers.map(|payer| simulation.get_certified_index(payer)), [1; 3]);
+    assert_eq!(simulation.list_generations(), [0; 14]);
     Ok(())
 }

@@ -248,7 +248,9 @@ fn recover_ids_from_an_offline_payee(
     let payees =
         [AccountId(3), PAYEE, AccountId(3), PAYEE, PAYEE, AccountId(3), AccountId(3), AccountId(3)];
     let batches = simulation.fill_window(&payees, payees.len())?;
-    simulation.lock_batches(&batches[..payee_lock_count], &[PAYEE])?;
+    if payee_lock_count > 0 {
+        simulation.lock_batches(&batches[..payee_lock_count], &[PAYEE])?;
+    }
     let last_bundle = simulation.lock_batches(&batches, &list_members(3..9))?;
     simulation.crash_member(PAYEE);
     simulation.crash_member(PAYER);
@@ -291,13 +293,78 @@ fn offline_payee_keeps_the_ids_beyond_its_locked_prefix() -> Outcome {
     recover_ids_from_an_offline_payee(1, true, |_, _| Ok(()))
 }
 
-/// A known issue: the payee has the remittances, but never sees the batches that a seal executes.
+/// The recovering payer finishes the batches, and is then the only member with their rows.
 #[test]
-#[should_panic(expected = "the saved payments")]
-fn payee_without_locks_keeps_the_ids_of_a_sealed_window() {
+fn payee_without_locks_keeps_the_ids_of_a_forgotten_window() -> Outcome {
+    recover_ids_from_an_offline_payee(1, false, |_, _| Ok(()))
+}
+
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_sealed_window() -> Outcome {
     recover_ids_from_an_offline_payee(1, false, |simulation, _| {
         simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
         simulation.wait_for_seal(PAYER)
     })
-    .unwrap();
+}
+
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_window_that_was_certified_before_a_seal() -> Outcome {
+    recover_ids_from_an_offline_payee(0, true, |simulation, last_bundle| {
+        simulation.reveal_certificate(last_bundle, &list_members(3..9))?;
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)
+    })
+}
+
+/// The payee stores remittances above 64 KiB only with a lock, and the seal outlasts their usual lifetime.
+#[test]
+fn payee_without_locks_keeps_the_ids_of_a_large_sealed_batch() -> Outcome {
+    const PAYMENT_COUNT: usize = 2_000;
+    let mut config = create_window_config(7);
+    (config.tuning.max_batch_payments, config.members[PAYER.index()].deposit) =
+        (PAYMENT_COUNT, 10 * DEPOSIT);
+    let mut simulation = start_network(config)?;
+    let client = &mut simulation.groups[PAYER.index()].client;
+    for _ in 0..PAYMENT_COUNT {
+        let index = client.add_payment(PAYEE, 1);
+        client.payments[index].request.remittance.reference = format!("{index:x>60}");
+    }
+    simulation.submit_payments(PAYER.index(), &Vec::from_iter(0..PAYMENT_COUNT));
+    let batches = simulation.fill_window(&[], 1)?;
+    assert_eq!(batches[0].header().sequence_count as usize, PAYMENT_COUNT);
+    simulation.lock_batches(&batches, &[AccountId(3)])?;
+    simulation.crash_member(PAYER);
+    simulation.run_for(60_000)?;
+    simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+    simulation.wait_for_seal(PAYER)?;
+    simulation.run_for(5_000)?;
+    let feed = &simulation.groups[PAYEE.index()].client.feed;
+    assert!(feed.get_received_total(PAYER) > 0 && feed.has_all_details());
+    Ok(())
+}
+
+/// The payer submits its own window to the seal, so only the ledger has the rows once the payer is wiped.
+#[test]
+fn payee_keeps_the_ids_of_a_sealed_window_that_only_its_payer_has_locked() -> Outcome {
+    for is_payee_paused in [false, true] {
+        let mut simulation = start_network(create_window_config(10))?;
+        let batches = simulation.fill_window(&[PAYEE; 6], 6)?;
+        simulation.lock_batches(&batches, &[PAYER])?;
+        let payee_host = simulation.get_hosts(PAYEE)[0];
+        simulation.set_paused(payee_host, is_payee_paused);
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        while simulation.ledger.view().get_account(PAYER).seal.is_none() {
+            simulation.run_for(10)?;
+        }
+        simulation.run_for(simulation.config.parameters.block_interval_ms / 2)?;
+        simulation.crash_member(PAYER);
+        simulation.wait_for_seal(PAYER)?;
+        simulation.restore_member(PAYER, DiskImage::default())?;
+        simulation.network.filter = None;
+        simulation.run_for(20_000)?;
+        simulation.set_paused(payee_host, false);
+        assert_eq!(simulation.wait_for_sequences()?, Vec::from_iter(1..=6));
+        simulation.finish_with_details()?;
+    }
+    Ok(())
 }

@@ -9,7 +9,7 @@ use kupari_protocol::api::EVENT_BYTES;
 use reqwest::Response;
 
 use super::{FIRST_NODE, LONG_WAIT, create_request};
-use crate::harness::{Cluster, TIMEOUT, wait_until};
+use crate::harness::{Cluster, LEDGER, TIMEOUT, wait_until};
 
 fn get_received_sequence(event: &Event) -> u64 {
     match &event.data {
@@ -104,10 +104,9 @@ async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disk
         (balance_change, std::mem::take(&mut needs_resubmission))
     };
     // The ledger keeps no ids, so these withdrawals return as one range.
-    let ledger = cluster.membership().config.ledger_payee().0;
-    for (id, payer, payee, amount) in [("a", 0, ledger, 1), ("b", 0, ledger, 20), ("c", 2, 0, 300)]
+    for (id, payer, payee, amount) in [("a", 0, LEDGER, 1), ("b", 0, LEDGER, 20), ("c", 2, 0, 300)]
     {
-        cluster.pay(id, payer, payee as u16, amount).await;
+        cluster.pay(id, payer, payee, amount).await;
     }
     assert_eq!(read_until("payment.received").await, (279, false));
 

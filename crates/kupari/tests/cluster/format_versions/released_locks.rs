@@ -5,7 +5,7 @@ use std::time::Duration;
 use kupari_types::{AccountId, CertificateVerifier};
 
 use super::released_devnet::extract_devnet;
-use crate::harness::{Cluster, TIMEOUT, wait_until};
+use crate::harness::{Cluster, TIMEOUT, expect_success, wait_until};
 
 const PAYER: u16 = 1;
 /// The only member that endorsed the payment that the payer has forgotten.
@@ -84,4 +84,22 @@ async fn locked_batches_of_format_2_are_finished_without_a_seal() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn locked_batches_of_format_2_need_no_seal_in_a_handover() {
+    let (cluster, _) = extract_devnet("version-7", "locked-batches").await;
+    cluster.restart_ledger().await.unwrap();
+    let mut votes = Vec::new();
+    for member in 0..cluster.membership().committee.quorum_size() as u16 {
+        votes.push(cluster.run_as_member(member, "member set-fault-tolerance 2"));
+    }
+    futures_util::future::join_all(votes).await.into_iter().map(expect_success).for_each(drop);
+    cluster.restart(&cluster.list_nodes()).await.unwrap();
+    let view = wait_until("the handover has ended", async || {
+        cluster.ledger().get_view().await.ok().filter(|view| view.governance.roster.epoch() == 2)
+    })
+    .await;
+    assert!(view.accounts.iter().all(|account| account.generation == 0 && account.seal.is_none()));
+    assert!(view.accounts[..2].iter().all(|account| account.accepted_outflow > 0));
 }

@@ -132,3 +132,24 @@ async fn unfunded_header_and_late_inflow_do_not_keep_the_hidden_payment_out() {
     execute_transaction(&cluster, PAYEE, &create_checkpoint(&cluster, &cut)).await.unwrap();
     assert_payee_is_paid(&cluster).await;
 }
+
+/// No endorser reaches the ledger for a whole closing window, which the fault model excludes.
+#[tokio::test]
+async fn members_follow_the_ledger_after_a_seal_has_omitted_a_payment_that_they_applied() {
+    let (payer, payee) = (ENDORSERS[1], ENDORSERS[2]);
+    let cluster = Cluster::start_with(&create_closing_options(4)).await;
+    cluster.pay("omitted", BYZANTINE, ENDORSERS[0], EARLIER_AMOUNT).await;
+    cluster.kill(&cluster.list_nodes()).unwrap();
+    execute_transaction(&cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
+    let account = wait_for_account(&cluster, BYZANTINE, "released", |it| it.released > 0).await;
+    assert_eq!(account.released, DEPOSIT.into());
+
+    // A member whose view stayed behind would endorse nothing, and three are the quorum.
+    cluster
+        .restart(&ENDORSERS.map(|member| cluster.list_member_nodes(member)).concat())
+        .await
+        .unwrap();
+    cluster.pay("later", payer, payee, 5).await;
+    expect_success(cluster.run_as_member(payee, "settle").await);
+    wait_for_settled_balance(&cluster, payee, DEPOSIT + 5).await;
+}

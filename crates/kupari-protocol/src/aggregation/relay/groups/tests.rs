@@ -19,7 +19,7 @@ const PLAN: Plan = Plan {
 fn form_checked_groups(seed: u64, get_distance_ms: impl Fn(usize, usize) -> u32) -> Vec<Group> {
     let mut members: Vec<_> = (0..MEMBER_COUNT as u32).map(AccountId).collect();
     members.shuffle(&mut StdRng::seed_from_u64(seed));
-    let groups = form_groups(&PLAN, &members, |member, relay| {
+    let groups = form_groups(&PLAN, &members, &MemberSet::default(), |member, relay| {
         if member == relay { 0 } else { get_distance_ms(member.index(), relay.index()) }
     });
     assert!(groups.len() <= 8, "{} groups", groups.len());

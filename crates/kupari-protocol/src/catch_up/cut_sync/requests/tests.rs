@@ -30,7 +30,7 @@ fn run_member(
     let (mut claims, mut requests, mut answers) = (FetchQueue::default(), Vec::new(), Vec::new());
     for now_ms in (0..duration_ms).step_by(10) {
         for (_, peer) in answers.extract_if(.., |(answer_ms, _)| *answer_ms <= now_ms) {
-            scheduler.handle_answer(now_ms, peer, 1_000);
+            scheduler.handle_answer(now_ms, peer, 1_000, true);
         }
         claims.push_front(AGGREGATOR, FetchReason::Unknown);
         // These claims are false, and their peers never answer a small request.
@@ -95,4 +95,24 @@ fn quick_but_useless_near_answers_do_not_speed_up_the_requests_on_a_congested_fa
     let requests = run_member(&mut scheduler, 0, 20_000, get_answer_ms);
     let far_count = requests.iter().filter(|request| request.peer.0 >= NEAR_COUNT).count();
     assert!((5..=7).contains(&far_count) && !scheduler.is_overloaded(), "{far_count}");
+}
+
+#[test]
+fn silent_peers_on_a_clear_link_are_hedged_and_cause_no_overload() {
+    let mut scheduler = RequestScheduler { is_link_clear: true, ..RequestScheduler::default() };
+    let requests = run_member(&mut scheduler, 0, 5_000, |_| u64::MAX);
+    let first_far = requests.iter().find(|request| request.peer.0 >= NEAR_COUNT).unwrap();
+    assert!(first_far.sent_ms <= 250 && first_far.scope == CutScope::Full);
+    assert!(!scheduler.is_overloaded());
+}
+
+#[test]
+fn useful_source_gets_most_later_requests() {
+    let mut scheduler = RequestScheduler { is_link_clear: true, ..RequestScheduler::default() };
+    let is_honest = |request: &Request| !request.peer.0.is_multiple_of(3);
+    let requests = run_member(&mut scheduler, 0, 5_000, |request| {
+        if is_honest(request) { request.sent_ms + 10 } else { u64::MAX }
+    });
+    let repeat_count = requests.windows(2).filter(|pair| pair[0].peer == pair[1].peer).count();
+    assert!(repeat_count > requests.len() / 3, "{repeat_count} of {}", requests.len());
 }

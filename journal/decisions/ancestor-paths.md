@@ -1,0 +1,33 @@
+# Receipts whose signers have no bond
+
+## The problem
+
+A departed member's key may sign anything once its bond has returned. With one such key, a payer can complete the certificate of a rival header that was one share short, and show a receipt for a payment that was never saved.
+The proof of settlement did not help, because it compares indexes and not digests. Each header commits to its ancestors, but nobody kept the digests that a path needs: the history has only headers with payments, and the ledger only heads.
+
+## Options
+
+None but the last was built. The sizes are estimates for 300 members at the peak load, with ten headers per payer and second.
+
+| Option | Cost | Fault |
+|---|---|---|
+| Every member or the ledger keeps all digests | 8 GB a day | Too large. |
+| The payee stores a path with each receipt | 160 to 480 bytes per receipt | That about doubles the history, and every catch-up by a merge leaves a gap. |
+| The ledger signs the pair's settled totals | Nothing, because it has them | It proves that the money moved, but not for which invoice. |
+| Each member has the ledger timestamp a root of its history | A new transaction, and a tree over the history | It needs no payer, but receipts that return after a loss of all disks have no timestamp. |
+| The payer keeps its digests, and serves paths | 32 bytes per own header and the peaks, at most 33 MB a day | Chosen. A payee depends on the payer. |
+
+The payer is the one who can forge, so it should bear the proof. A payee's receipt without a path still has a valid certificate, and `--trust-former-members` accepts it.
+
+## Finding a path without the whole tree
+
+The peaks before a leaf are its left siblings. A right sibling is the last leaf below it, merged with the lowest peaks before that leaf. So every node of a path follows from one leaf and the peaks before it.
+The history stores runs of 128 digests with their first peaks, and a path takes one lookup per level. A run also ends at a seal or a rollback, and the next starts from the peaks of the new head.
+A lost digest breaks only the paths that need that very leaf.
+
+## Limits
+
+- A payer that has left has usually stopped its nodes. Export its receipts with `--settled` before that.
+- An offline verifier knows only the unbonded keys in the receipt's own roster, or in a roster file. Without a recent file it must look for `ancestry_proven` itself.
+- A replaced node key does not count as unbonded here, because a roster does not say when its epochs expired.
+- Headers of format 1 or 2 commit to no ancestors, and the ledger keeps no settled head of a light account.
