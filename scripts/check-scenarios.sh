@@ -4,20 +4,23 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-old_directory=$target_directory/release-0.1.0
 export KUPARI_SOURCE=$PWD KUPARI_BINARY=$target_directory/release/kupari
-export KUPARI_BYZANTINE_BINARY=$target_directory/debug/kupari-byzantine
-export KUPARI_EXAMPLES=$target_directory/debug/examples KUPARI_OLD_BINARY=$old_directory/target/debug/kupari
-next_directory=$target_directory/next-release
-export KUPARI_NEXT_BINARY=$next_directory/target/debug/kupari
+export KUPARI_BYZANTINE_BINARY=$target_directory/debug/kupari-byzantine KUPARI_EXAMPLES=$target_directory/debug/examples
+export KUPARI_OLD_BINARY=$target_directory/release-0.1.0/target/debug/kupari
+export KUPARI_MAIN_BINARY=$target_directory/release-version-8/target/debug/kupari
+
+# Usage: build_release NAME. Builds the program of fixtures/NAME/source.tar.xz, unless it exists.
+build_release() {
+  local directory=$target_directory/release-$1
+  [[ ! -x $directory/target/debug/kupari ]] || return 0
+  mkdir -p "$directory"
+  tar -xJf "fixtures/$1/source.tar.xz" -C "$directory"
+  (cd "$directory" && cargo build --locked --bin kupari --target-dir target)
+}
 
 cargo build --release --locked --bin kupari
-if [[ ! -x $KUPARI_OLD_BINARY ]]; then
-  mkdir -p "$old_directory"
-  tar -xJf fixtures/0.1.0/source.tar.xz -C "$old_directory"
-  (cd "$old_directory" && cargo build --locked --bin kupari --target-dir target)
-fi
-scripts/build-next-release.sh "$next_directory"
+build_release 0.1.0
+build_release version-8
 [[ ${1:-} != --build-only ]] || exit 0
 cargo test --workspace --locked --no-run --quiet
 exec scripts/run_scenarios.py --jobs "$((($(nproc) * 3 + 3) / 4))" "$@"

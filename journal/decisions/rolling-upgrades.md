@@ -28,6 +28,6 @@ A downgrade can race with the activation by one block. The downgraded node then 
 
 ## The check
 
-`tests/next-release.patch` makes a second program that changes every message and log entry. A Cargo feature would not go stale, but would leave a fake format in the product.
+At first a patch made a second program that changed every message and log entry. A Cargo feature would not go stale, but would leave a fake format in the product.
 The scenario `operators/rolling_upgrade` mixes the two under load. It takes a node and the ledger back, checks that no new format appears before the activation and that all nodes use both after it,
 and that the earlier program then refuses each directory. No signed format differs between the two programs.

@@ -1,7 +1,6 @@
-"""A network changes to a release with other wire and disk formats under load, and back until those are active.
+"""A network of format version 8 changes to this release under load, and back until version 9 is active.
 
-KUPARI_NEXT_BINARY is this source with tests/next-release.patch. It marks its log entries, and logs its first
-message in the new format. The variables KUPARI_UPGRADE_* set the size, for a measurement.
+KUPARI_MAIN_BINARY is the released program of version 8. The variables KUPARI_UPGRADE_* set the size, for a measurement.
 """
 
 import itertools
@@ -12,10 +11,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support.devnet import BINARY as OLD_BINARY
+import support.devnet
+from support.devnet import BINARY as NEW_BINARY
 from support.devnet import start_devnet
 
-NEW_BINARY = os.environ["KUPARI_NEXT_BINARY"]
+OLD_BINARY = support.devnet.BINARY = os.environ["KUPARI_MAIN_BINARY"]
 MEMBER_COUNT = int(os.environ.get("KUPARI_UPGRADE_MEMBERS", "4"))
 RATE = os.environ.get("KUPARI_UPGRADE_RATE", "200")
 DURATION = os.environ.get("KUPARI_UPGRADE_DURATION", "15s")
@@ -56,13 +56,9 @@ def wait_for_blocks(count):
     wait_until(f"block {height}", lambda: get_status()["node"]["ledger_height"] >= height)
 
 
-def count_nodes_with(pattern, marker):
+def list_data_versions():
     directories = [Path(devnet.get_node(*node)["config_file"]).parent for node in nodes]
-    return sum(any(marker in path.read_bytes() for path in directory.rglob(pattern)) for directory in directories)
-
-
-def count_new_formats():
-    return count_nodes_with("log-?", b"records-v9"), count_nodes_with("*.log", b"received a message of format 9")
+    return {path.read_text().strip() for directory in directories for path in directory.rglob("format-version")}
 
 
 def run_under_load(operation):
@@ -101,11 +97,11 @@ def upgrade_and_downgrade():
     restart_process(OLD_BINARY, "--ledger")
     wait_until("the cancelled activation", lambda: get_status()["node"]["next_format_height"] is None)
     restart_process(NEW_BINARY, "--ledger")
-    assert count_new_formats() == (0, 0)
+    assert list_data_versions() == {"8"}
 
     result = run_program(NEW_BINARY, "devnet", "upgrade", "--directory", devnet.directory, "--interval", "0s")
     assert result.returncode == 0, result.stderr
-    wait_until("the new formats", lambda: count_new_formats() == (len(nodes), len(nodes)))
+    wait_until("the new formats", lambda: list_data_versions() == {"9"})
     assert get_status()["node"]["format_version"] == 9
     restart_node(NEW_BINARY, 1, 1)
 
