@@ -17,7 +17,7 @@ mod workload;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_contract::MemoryLedger;
+use kupari_contract::{Contract, MemoryLedger};
 use kupari_protocol::api::{
     Cursor, EventBody, EventStart, FeedRequest, QueueRequest, Request, Response,
 };
@@ -173,13 +173,15 @@ impl LoadSimulation {
             (create_membership(&config), SimulationRng::seed_from_u64(seed));
         let create_member =
             |member| Member::new(&membership, member, rng.random(), &config.tuning, 0);
+        let view = crate::ledger::create_first_view(&membership, &config);
+        let contract = Contract::from_view(membership.clone(), get_ledger_keys(), &view, vec![]);
         Self {
             rate: 0,
             rewriter: None,
             adversary: None,
             members: membership.registry.accounts().map(create_member).collect(),
             links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
-            ledger: MemoryLedger::new(membership.clone(), get_ledger_keys()),
+            ledger: MemoryLedger::from_contract(membership.clone(), contract),
             membership,
             block_interval_ms: config.parameters.block_interval_ms,
             max_block_delay_ms: 0,

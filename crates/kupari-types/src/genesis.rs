@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{
     Endorsement, EndorsementKey, PublicKey, Signature, Signer, verify_member_keys,
 };
+use crate::ledger::{FormatVersion, INITIAL_FORMAT_VERSION};
 use crate::{Currency, Digest, Domain, Header, legacy::RemittanceLayout};
 
 /// The largest supported committee.
@@ -123,7 +124,9 @@ pub enum GenesisError {
 
 impl Genesis {
     /// The version of a new network. It is part of the network id, so a network keeps its version.
-    pub const FORMAT_VERSION: u32 = 2;
+    pub const FORMAT_VERSION: u32 = 3;
+    /// Like [`Self::FORMAT_VERSION`], for a network that started in [`INITIAL_FORMAT_VERSION`].
+    pub const PREVIOUS_FORMAT_VERSION: u32 = 2;
     /// The version without a minimum bond and an issuer's signature, which allows every header format.
     pub const LEGACY_FORMAT_VERSION: u32 = 1;
     /// The payee name of a withdrawal. No member may use it.
@@ -138,6 +141,11 @@ impl Genesis {
             (true, Some(key)) => Digest::compute(Domain::Genesis, &(self, key)),
             (false, key) => Digest::compute(Domain::Genesis, &(self, key, self.min_bond_minor)),
         }
+    }
+
+    /// Returns the network's format version before its first block.
+    pub fn get_first_active_version(&self) -> FormatVersion {
+        if self.format_version >= Self::FORMAT_VERSION { 9 } else { INITIAL_FORMAT_VERSION }
     }
 
     /// Returns whether `format_version` is [`Self::LEGACY_FORMAT_VERSION`].
@@ -209,8 +217,9 @@ impl Genesis {
         let min_bond_minor = match (self.format_version, self.min_bond_minor) {
             (Self::LEGACY_FORMAT_VERSION, None) if self.issuer_signature.is_none() => 0,
             (Self::LEGACY_FORMAT_VERSION, _) => return Err(GenesisError::UnsupportedField),
-            (Self::FORMAT_VERSION, Some(min_bond_minor @ 1..)) => min_bond_minor,
-            (Self::FORMAT_VERSION, _) => return Err(GenesisError::MissingMinBond),
+            (Self::PREVIOUS_FORMAT_VERSION..=Self::FORMAT_VERSION, min_bond_minor) => {
+                min_bond_minor.filter(|&bond| bond > 0).ok_or(GenesisError::MissingMinBond)?
+            }
             (version, _) => return Err(GenesisError::UnsupportedVersion(version)),
         };
         if !(1..=MAX_MEMBER_COUNT).contains(&self.members.len()) {

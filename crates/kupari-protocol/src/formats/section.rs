@@ -15,6 +15,17 @@ pub(crate) trait Section: BorshSerialize + BorshDeserialize {
         let message = format!("found version {version}, expected {}", Self::VERSION);
         Err(io::Error::new(io::ErrorKind::InvalidData, message))
     }
+
+    /// Appends the fields that format version 9 added, which are `#[borsh(skip)]`. They must keep their
+    /// default values until that version is active, because earlier snapshots omit them.
+    fn write_extension(&self, _bytes: &mut Vec<u8>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Consumes what [`Self::write_extension`] wrote from `bytes`.
+    fn read_extension(&mut self, _bytes: &mut &[u8]) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn write_section<S: Section>(bytes: &mut Vec<u8>, state: &S) {

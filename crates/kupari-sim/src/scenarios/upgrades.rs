@@ -42,8 +42,9 @@ fn upgrade_all_but_one_node(closing_window_blocks: u64) -> Outcome<(Simulation, 
     let mut config = create_config(4, 0);
     config.members[TRIO.index()].node_count = 3;
     config.parameters.closing_window_blocks = closing_window_blocks;
-    config.tuning.newest_format_version = 9;
+    config.first_active_version = 8;
     let mut simulation = start_network(config)?;
+    simulation.ledger.server.set_supported_version(8);
     simulation.wait_for_announcement(TRIO, 9)?;
     let host = simulation.get_hosts(TRIO)[2];
     simulation.restart_with_version(host, 8)?;

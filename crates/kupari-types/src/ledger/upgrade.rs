@@ -13,10 +13,10 @@ use crate::AccountId;
 /// Numbers the formats of messages, signed data and data directories together.
 pub type FormatVersion = u16;
 
-/// The version in which a network starts, or to which it migrates from an earlier release.
+/// The earliest version in which a network runs, and to which it migrates from an earlier release.
 pub const INITIAL_FORMAT_VERSION: FormatVersion = 8;
 /// The latest version that this program can write.
-pub const NEWEST_FORMAT_VERSION: FormatVersion = 8;
+pub const NEWEST_FORMAT_VERSION: FormatVersion = 9;
 /// The versions in which this program can take part in a network.
 pub const FORMAT_VERSIONS: RangeInclusive<FormatVersion> =
     INITIAL_FORMAT_VERSION..=NEWEST_FORMAT_VERSION;
@@ -44,6 +44,18 @@ impl Default for Upgrade {
 }
 
 impl Upgrade {
+    /// Returns the record of a network whose `founders` start in `active_version`.
+    pub fn new(active_version: FormatVersion, founders: impl Iterator<Item = AccountId>) -> Self {
+        let announcers = founders.filter(|_| active_version != INITIAL_FORMAT_VERSION);
+        let member_versions = announcers.map(|founder| (founder, active_version)).collect();
+        Self { active_version, member_versions, activation: None }
+    }
+
+    /// Returns whether programs may write and send what version 8 cannot decode.
+    pub fn is_version_9_active(&self) -> bool {
+        self.active_version >= 9
+    }
+
     /// Returns the latest version that all nodes of `member` support, as it has announced.
     pub fn get_member_version(&self, member: AccountId) -> FormatVersion {
         self.member_versions.get(&member).copied().unwrap_or(INITIAL_FORMAT_VERSION)

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::Upgrade;
 use super::v7::ViewSuffix;
 use super::{
     AccountStatus, AccountView, BlockId, Governance, LightAccount, LightAccounts, LightChanges,
@@ -198,7 +199,10 @@ impl LedgerView {
     pub fn from_genesis(membership: &Membership) -> Self {
         let founders =
             membership.registry.accounts().take(membership.config.ledger_payee().index());
-        let accounts = founders.map(|founder| membership.create_opening_account(founder));
+        let founders: Vec<_> = founders.collect();
+        let accounts = founders.iter().map(|&founder| membership.create_opening_account(founder));
+        let version = membership.config.genesis().get_first_active_version();
+        let upgrade = Upgrade::new(version, founders.iter().copied());
         Self {
             height: 0,
             time_ms: 0,
@@ -211,7 +215,7 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
-            governance: Arc::default(),
+            governance: Arc::new(Governance { upgrade, ..Governance::default() }),
             light: LightAccounts::default(),
             legacy_suffix: ViewSuffix::default(),
         }

@@ -169,6 +169,15 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
     let genesis_file = directory.join("genesis.json");
     let existing: Option<Genesis> =
         is_existing_path(&genesis_file)?.then(|| read_json(&genesis_file)).transpose()?;
+    // The same records and options reproduce a network that the previous release founded.
+    let previous = Genesis { format_version: Genesis::PREVIOUS_FORMAT_VERSION, ..genesis.clone() };
+    let is_previous = match &existing {
+        Some(existing) => existing.format_version == previous.format_version,
+        None => args.network_id == Some(previous.compute_network_id()),
+    };
+    if is_previous && !genesis.is_legacy() {
+        genesis = previous;
+    }
     if let Some(existing) = &existing {
         check_unchanged(existing, &genesis)
             .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
