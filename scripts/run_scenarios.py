@@ -15,13 +15,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-Verdict = Literal["holds", "bug", "inconclusive"]
+Verdict = Literal["holds", "bug", "missed", "error"]
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "tests" / "scenarios"
 CASE_PATTERN = re.compile(r"^# (fixed|open):(.*)$", re.MULTILINE)
 TIMEOUT_SECONDS = 600
 # An uncaught exception also exits with 1, but prints neither prefix.
 BUG_PREFIXES = ("BUG", "FAULT")
+MISSED_PRECONDITION_STATUS = 2
+TRACEBACK_PREFIX = "Traceback (most recent call last)"
 PRINTED_LINE_COUNT = 25
 
 
@@ -49,6 +51,16 @@ def load_cases() -> list[Case]:
     return cases
 
 
+def classify_result(status: int, lines: list[str]) -> Verdict:
+    """Returns "error" after a timeout, a signal or an exception other than a missed precondition."""
+    if status == 0:
+        return "holds"
+    if status == 1 and any(line.startswith(BUG_PREFIXES) for line in lines):
+        return "bug"
+    has_traceback = any(line.startswith(TRACEBACK_PREFIX) for line in lines)
+    return "missed" if status == MISSED_PRECONDITION_STATUS and not has_traceback else "error"
+
+
 def run_case(case: Case) -> Verdict:
     start = time.monotonic()
     command = ["timeout", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable, "-B", str(case.get_script())]
@@ -57,12 +69,8 @@ def run_case(case: Case) -> Verdict:
         status = subprocess.call(command, cwd=directory, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         output.seek(0)
         lines = output.read().strip().splitlines()
-    verdict: Verdict = "inconclusive"
-    if status == 0:
-        verdict = "holds"
-    elif status == 1 and any(line.startswith(BUG_PREFIXES) for line in lines):
-        verdict = "bug"
-    report = [f"{'open' if case.is_open else 'fixed':5} {verdict:12} {case.command} ({time.monotonic() - start:.0f} s)"]
+    verdict = classify_result(status, lines)
+    report = [f"{'open' if case.is_open else 'fixed':5} {verdict:6} {case.command} ({time.monotonic() - start:.0f} s)"]
     if not case.accepts_verdict(verdict):
         report += [f"    {line[:400]}" for line in lines[-PRINTED_LINE_COUNT:]]
     print("\n".join(report), flush=True)
@@ -87,8 +95,8 @@ def main() -> None:
     cases.sort(key=lambda case: not case.command.startswith("seals/"))
     verdicts = run_cases(cases, arguments.jobs)
     # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
-    # without the others' load. A verdict is never repeated.
-    verdicts |= run_cases([case for case in cases if verdicts[case] == "inconclusive"], 2)
+    # without the others' load. A verdict or an error is never repeated.
+    verdicts |= run_cases([case for case in cases if verdicts[case] == "missed"], 2)
     failed = [case.command for case in cases if not case.accepts_verdict(verdicts[case])]
     expected_count = sum(case.is_open and verdicts[case] == "bug" for case in cases)
     print(f"{len(cases)} cases: {expected_count} expected failures, {len(failed)} failed {failed or ''}")
