@@ -5,6 +5,7 @@ pub(crate) mod apply;
 pub(crate) mod conflicts;
 pub(crate) mod evidence;
 pub(crate) mod fetch_queue;
+mod format_version;
 pub(crate) mod handler;
 pub(crate) mod ledger_cut;
 pub(crate) mod membership;

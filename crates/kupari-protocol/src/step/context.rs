@@ -90,12 +90,6 @@ impl Step {
         self.working.state()
     }
 
-    /// Returns whether this member may write records and send messages that version 8 cannot decode.
-    #[allow(dead_code)]
-    pub fn is_version_9_active(&self) -> bool {
-        self.state().ledger().governance.upgrade.is_version_9_active()
-    }
-
     /// Returns whether the observed view lists the key of this node as the member's current one.
     pub fn has_current_key(&self) -> bool {
         self.membership.roster().find_key_version(self.member) == Some(self.gate.key_version())

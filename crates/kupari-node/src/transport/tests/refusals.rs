@@ -84,7 +84,7 @@ async fn dialer_names_an_unknown_wire_version() {
     let (mut future_node, _) = fixture.listeners[0][1].accept().await.unwrap();
     future_node.write_all(b"KUPARI\x00\x63").await.unwrap();
     let error = fixture.create_hello().send(&mut stream, 8).await.unwrap_err().to_string();
-    assert_eq!(error, "the remote wire version is 99, but this program supports only 8 to 8");
+    assert_eq!(error, "the remote wire version is 99, but this program supports only 8 to 9");
 }
 
 #[tokio::test]
