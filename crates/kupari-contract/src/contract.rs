@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
@@ -101,7 +100,7 @@ pub enum ExecutionError {
 
 /// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
 /// on the number of payments.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ContractState {
     pub(crate) height: u64,
     pub(crate) time_ms: u64,
@@ -114,14 +113,10 @@ pub struct ContractState {
     /// The merge of every accepted checkpoint.
     pub(crate) accepted: Cut,
     pub(crate) settlements: SettlementQueue,
-    #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) legacy_restore: v7::RestoreState,
-    #[borsh(deserialize_with = "v7::decode_suffix")]
     pub(crate) governance: Governance,
-    #[borsh(deserialize_with = "v7::decode_suffix")]
-    pub(crate) sealed_rows: SealedRows,
-    #[borsh(deserialize_with = "v7::decode_suffix", serialize_with = "v7::encode_suffix")]
     pub(crate) light: LightState,
+    pub(crate) sealed_rows: SealedRows,
 }
 
 /// The result of [`Contract::execute_block`].

@@ -23,6 +23,7 @@ mod owners;
 mod restore;
 mod seal;
 mod settlement;
+mod state_encoding;
 mod transaction;
 mod transfers;
 mod upgrade;

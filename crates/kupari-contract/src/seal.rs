@@ -214,7 +214,10 @@ impl Contract {
         }
         state.accepted.merge_entry(&entry);
         // A light account's payees get their receipts from archives.
-        if !payer.is_light() && !candidates.is_empty() {
+        if state.governance.upgrade.is_version_9_active()
+            && !payer.is_light()
+            && !candidates.is_empty()
+        {
             let heads = entry.head.certify_ancestors(candidates.iter().map(|it| it.signed()));
             let rows = (heads.into_iter().zip(&candidates))
                 .filter_map(|(head, batch)| CertifiedRows::new(head.into(), batch));

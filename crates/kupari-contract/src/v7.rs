@@ -36,14 +36,6 @@ pub(crate) fn decode_suffix<T: BorshDeserialize + Default>(
     }
 }
 
-/// Encodes the last field of a state, unless [`decode_suffix`] can do without it.
-pub(crate) fn encode_suffix<T: BorshSerialize + Default + PartialEq>(
-    value: &T,
-    writer: &mut impl io::Write,
-) -> io::Result<()> {
-    if *value == T::default() { Ok(()) } else { value.serialize(writer) }
-}
-
 impl Contract {
     /// Returns the state of a restore that an earlier version has not finished, if there is one.
     pub fn find_unfinished_restore(&self) -> Option<&RestoreState> {

@@ -12,7 +12,7 @@ use kupari_contract::{Contract, DepositIndex, ExecutedBlock, IncomingIndex, Memp
 use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_mirror::{Catalog, Commit, Disk, FileName, Head};
 use kupari_types::crypto::SecretKeys;
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{encode, encode_extension};
 use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
     AcceptedHeads, BlockId, LedgerSigned, LedgerView, SealedRows, SignedView, UpdateQuery,
@@ -133,7 +133,9 @@ impl Publication {
             sealed_rows = self.sealed_rows.select(&heads.entries);
             LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
         });
-        [view, encode(&(heads, sealed_rows)).into()]
+        let mut suffix = encode(&heads);
+        encode_extension(&sealed_rows, &mut suffix).expect("writing to a Vec cannot fail");
+        [view, suffix.into()]
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod delta;
 
+use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,6 +36,39 @@ pub fn decode_bounded_list<T: BorshDeserialize, const MAX_LENGTH: usize>(
         return Err(create_decode_error("a list has more items than its type allows"));
     }
     (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+/// Decodes a map whose keys strictly increase, as [`encode`] writes them. Borsh itself accepts any order.
+pub fn decode_sorted_map<K: BorshDeserialize + Ord, V: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<BTreeMap<K, V>> {
+    let entries = Vec::<(K, V)>::deserialize_reader(reader)?;
+    match entries.is_sorted_by(|left, right| left.0 < right.0) {
+        true => Ok(entries.into_iter().collect()),
+        false => Err(create_decode_error("the keys of a map do not increase")),
+    }
+}
+
+/// Encodes a field that a later format version has appended to a whole message. The default takes no bytes, so the
+/// message then has its earlier encoding.
+pub fn encode_extension<T: BorshSerialize + Default + PartialEq>(
+    value: &T,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if *value == T::default() { Ok(()) } else { value.serialize(writer) }
+}
+
+/// Decodes what [`encode_extension`] wrote. Nothing else may follow in `reader`.
+pub fn decode_extension<T: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl io::Read,
+) -> io::Result<T> {
+    let mut first_byte = [0];
+    if reader.read(&mut first_byte)? == 0 {
+        return Ok(T::default());
+    }
+    let value = T::deserialize_reader(&mut io::Read::chain(&first_byte[..], reader))?;
+    let error = || create_decode_error("an extension has its default value");
+    (value != T::default()).then_some(value).ok_or_else(error)
 }
 
 /// Returns the length of `encode(value)` without allocating it.

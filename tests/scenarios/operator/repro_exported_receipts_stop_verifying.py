@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """Receipts that 8f61887e has exported must stay valid. --control verifies them with 8f61887e."""
 
 import os

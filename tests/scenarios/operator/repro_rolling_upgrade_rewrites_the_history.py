@@ -1,5 +1,5 @@
-# open:
-# open: --take-back
+# fixed:
+# fixed: --take-back
 """A cursor must stay valid on every node while a trio goes from 8f61887e to the next program, one node at a time.
 
 The nodes are upgraded before their first snapshot. --control restarts them with 8f61887e.

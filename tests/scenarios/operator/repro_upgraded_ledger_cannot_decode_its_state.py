@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A ledger of 8f61887e must start with the next program. --control restarts it with 8f61887e."""
 
 import os

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The manual upgrades the ledger last, so an upgraded node must follow a ledger of 8f61887e.
 
 The nodes are upgraded before their first snapshot. --control restarts them with 8f61887e.

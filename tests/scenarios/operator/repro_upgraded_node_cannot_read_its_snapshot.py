@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A node of 8f61887e whose log has a snapshot must start with the next program. --control restarts it with 8f61887e."""
 
 import os

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A member that upgrades from 8f61887e cannot catch up from members that have not, although both have version 8.
 
 It misses payments while it restarts, and must then receive and spend them. It never becomes ready. The promise also

@@ -73,7 +73,8 @@ fn joint_certificate_needs_both_quorums_and_a_later_one_has_no_departed_signer()
 
 #[test]
 fn member_requests_three_handovers_and_then_one_per_closing_window() {
-    let mut fixture = Fixture::new(4);
+    Fixture::new(4).assert_redundant(PAYER, Transaction::RequestHandover);
+    let mut fixture = Fixture::from_network(TestNetwork::new(4, DEPOSIT).with_current_genesis());
     let first_height = fixture.ledger.view().height + 1;
     for _ in 0..3 {
         fixture.assert_applied(PAYER, Transaction::RequestHandover);

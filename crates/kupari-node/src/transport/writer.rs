@@ -25,12 +25,19 @@ struct State {
     wakeups: HashMap<LinkId, Arc<Notify>>,
     /// The origin of the scheduler's times.
     origin: Instant,
+    /// Whether acknowledgements state their delay, which needs format version 9.
+    has_ack_delays: bool,
 }
 
 impl SharedScheduler {
     pub fn new(timing: PingTiming) -> Self {
         let scheduler = SendScheduler::new(timing, rand::random());
-        let state = State { scheduler, wakeups: HashMap::new(), origin: Instant::now() };
+        let state = State {
+            scheduler,
+            wakeups: HashMap::new(),
+            origin: Instant::now(),
+            has_ack_delays: false,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -39,11 +46,15 @@ impl SharedScheduler {
         &self,
         operation: impl FnOnce(&mut SendScheduler<LinkId, Bytes>, u64) -> T,
     ) -> T {
-        let State { scheduler, wakeups, origin } = &mut *self.lock_state();
+        let State { scheduler, wakeups, origin, .. } = &mut *self.lock_state();
         let result = operation(scheduler, origin.elapsed().as_millis() as u64);
         let ready_links = std::iter::from_fn(|| scheduler.pop_ready_link());
         ready_links.filter_map(|id| wakeups.get(&id)).for_each(|wakeup| wakeup.notify_one());
         result
+    }
+
+    pub fn set_ack_delays(&self, has_ack_delays: bool) {
+        self.lock_state().has_ack_delays = has_ack_delays;
     }
 
     /// Returns the signal on which the writer of the new link waits.
@@ -89,6 +100,7 @@ pub(super) async fn write_frames(
 ) -> io::Result<Infallible> {
     let mut frames = Vec::new();
     loop {
+        let has_ack_delays = scheduler.lock_state().has_ack_delays;
         scheduler.update(|scheduler, now_ms| {
             let mut byte_count = 0;
             while byte_count < limits.write_bytes
@@ -96,7 +108,9 @@ pub(super) async fn write_frames(
             {
                 byte_count += frame.get_wire_bytes();
                 let mut header = frame.get_header();
-                if let FrameHeader::Ack { wait_ms, .. } = &mut header {
+                if let FrameHeader::Ack { wait_ms, .. } = &mut header
+                    && has_ack_delays
+                {
                     *wait_ms = read_socket_times(socket).wait_ms;
                 }
                 frames.push((header.to_bytes(), frame));

@@ -31,7 +31,7 @@ pub(super) struct BusyReporter {
 
 impl BusyReporter {
     pub fn handle_idle_cpu(&mut self, step: &mut Step, ranking: &Ranking, idle_percent: u8) {
-        if idle_percent >= MIN_RELAY_IDLE_PERCENT {
+        if idle_percent >= MIN_RELAY_IDLE_PERCENT || !step.is_version_9_active() {
             return;
         }
         if idle_percent < MIN_AGGREGATOR_IDLE_PERCENT && ranking.may_decline_turn(step) {

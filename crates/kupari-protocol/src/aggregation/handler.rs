@@ -153,7 +153,8 @@ impl Aggregation {
                     return Ok(outcome.map(AggregationEvent::Certified));
                 }
             }
-            AggregationMessage::Resign { until_turn } => {
+            AggregationMessage::Resign => self.ranking.mark_resigned_in_version_8(step, from),
+            AggregationMessage::ResignUntil { until_turn } => {
                 self.ranking.mark_resigned(step, from, until_turn)
             }
             AggregationMessage::Busy { idle_percent } => {

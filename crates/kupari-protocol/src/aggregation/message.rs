@@ -141,11 +141,13 @@ define_tagged_enum! {
             /// As in `Certificate`.
             time_ms: u64,
         } = 53,
+        /// The `ResignUntil` of format version 8, which covers a fixed number of turns from its arrival.
+        Resign = 54,
         /// Gives up the sender's turn, because its rounds are slow or its machine has no CPU time to spare.
-        Resign {
+        ResignUntil {
             /// The first turn that it takes again.
             until_turn: u64,
-        } = 54,
+        } = 111,
         /// Passes a collector's shares to the collector of another group.
         PartialSum(Arc<PartialSum>) = 55,
         /// Asks an aggregator to prefer other relays and collectors.
@@ -174,7 +176,7 @@ impl MessageLimits for AggregationMessage {
             Self::Collectors(_) => ("collectors", Control, ROUND_LIFETIME_MS),
             Self::PartialSum(_) => ("partial_sum", Control, ROUND_LIFETIME_MS),
             Self::Busy { .. } => ("busy", Control, ROUND_LIFETIME_MS),
-            Self::Resign { .. } => ("resign", Control, LIFETIME_MS),
+            Self::Resign | Self::ResignUntil { .. } => ("resign", Control, LIFETIME_MS),
             Self::Queued { .. } => ("queued", Control, ROUND_LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
@@ -232,7 +234,10 @@ impl MessageLimits for AggregationMessage {
             // Each replaces the previous one, and relieves only the sender.
             Self::Busy { .. } => (0, Linear),
             // Affects only what the sender gets.
-            Self::MissingShards { .. } | Self::FetchNotice(_) | Self::Resign { .. } => (0, Linear),
+            Self::MissingShards { .. }
+            | Self::FetchNotice(_)
+            | Self::Resign
+            | Self::ResignUntil { .. } => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

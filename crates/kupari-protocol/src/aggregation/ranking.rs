@@ -55,6 +55,7 @@ const MAX_CENSOR_COUNT: usize = 2;
 const FAILURE_LIFETIME_MS: u64 = 20_000;
 /// A member that resigns may be standing in for up to this many before it.
 const MAX_RESIGNED_TURN_COUNT: u64 = 16;
+const VERSION_8_RESIGNED_TURN_COUNT: u64 = 4;
 /// A member declines its turn only behind at most this many others that take turns.
 const MAX_DECLINING_POSITION: usize = 2;
 /// Payers skip at most this many members that have resigned. Accomplices could otherwise pass them along.
@@ -352,16 +353,24 @@ impl Ranking {
 
     /// Gives up this member's turn, and those in which it would stand in for others.
     pub fn resign_turn(&self, step: &mut Step) {
+        if !step.is_version_9_active() {
+            return step.broadcast(AggregationMessage::Resign);
+        }
         let turn_count =
             (self.iter_predecessors(step).count() as u64 + 1).min(MAX_RESIGNED_TURN_COUNT);
         let until_turn = self.get_turn(step) + turn_count;
-        step.broadcast(AggregationMessage::Resign { until_turn });
+        step.broadcast(AggregationMessage::ResignUntil { until_turn });
     }
 
     /// Skips `member` before `until_turn`. All members agree on that turn, whenever they learn of it.
     pub fn mark_resigned(&mut self, step: &Step, member: AccountId, until_turn: u64) {
         let penalty = self.update_penalty(step, member);
         penalty.resigned_until_turn = until_turn.min(penalty.turn + MAX_RESIGNED_TURN_COUNT + 1);
+    }
+
+    /// Skips `member` for as many turns as the nodes of format version 8 do.
+    pub fn mark_resigned_in_version_8(&mut self, step: &Step, member: AccountId) {
+        self.mark_resigned(step, member, self.get_turn(step) + VERSION_8_RESIGNED_TURN_COUNT);
     }
 
     /// Returns the turn at which this member's resignation ends, if it has resigned.
@@ -466,7 +475,10 @@ mod tests {
             assert_eq!(ranking.may_decline_turn(&step), expected, "{reachable_count}");
         }
         ranking.resign_turn(&mut step);
-        assert_eq!(step.loopback, [AggregationMessage::Resign { until_turn: turn + 7 }.into()]);
+        step.activate_version_9();
+        ranking.resign_turn(&mut step);
+        let resignation = AggregationMessage::ResignUntil { until_turn: turn + 7 };
+        assert_eq!(step.loopback, [AggregationMessage::Resign.into(), resignation.into()]);
     }
 
     #[test]

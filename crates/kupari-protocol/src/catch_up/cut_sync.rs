@@ -93,7 +93,9 @@ impl CutSync {
         peer: AccountId,
         update: &mut CutUpdate,
     ) {
-        update.pack_batches();
+        if step.is_version_9_active() {
+            update.pack_batches();
+        }
         let byte_count = get_encoded_size(update);
         update.is_urgent = byte_count > CHUNK_BYTES
             && self.urgent_answers.admit_answer(step.now_ms(), peer, byte_count)

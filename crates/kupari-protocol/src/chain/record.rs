@@ -137,15 +137,21 @@ impl ChainRecord {
                 && head.signature == batch.signed().signature
         };
         if !entries.is_empty() || !batches.iter().enumerate().all(is_leaf) {
-            let batches = batches.to_vec();
-            return match batches.len() < PackedBatches::MIN_COUNT {
-                true => Self::Advance { entries, batches },
-                false => Self::PackedAdvance { entries, batches },
-            };
+            return Self::Advance { entries, batches: batches.to_vec() };
         }
         let (batches, heads) =
             batches.iter().cloned().map(|(batch, head)| (LoggedBatch::Whole(batch), head)).unzip();
         Self::ApplyBundle { certificate: certificate.clone(), batches, heads }
+    }
+
+    /// Replaces an `Advance` with many batches by a `PackedAdvance`, which needs format version 9.
+    pub fn pack_batches(self) -> Self {
+        match self {
+            Self::Advance { entries, batches } if batches.len() >= PackedBatches::MIN_COUNT => {
+                Self::PackedAdvance { entries, batches }
+            }
+            other => other,
+        }
     }
 
     pub fn changes_cut_or_view(&self) -> bool {
@@ -336,7 +342,8 @@ mod tests {
             let batch = network.pay(&mut cut, payer, &[(AccountId(2), 1)][..number.min(1)]);
             (Arc::new(batch), cut.get_head(payer).unwrap().clone())
         }));
-        let decoded = decode(&encode(&ChainRecord::create_advance(Vec::new(), &batches))).unwrap();
+        let record = ChainRecord::create_advance(Vec::new(), &batches).pack_batches();
+        let decoded = decode(&encode(&record)).unwrap();
         assert!(matches!(decoded, ChainRecord::PackedAdvance { batches: it, .. } if it == batches));
     }
 }

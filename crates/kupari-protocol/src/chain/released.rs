@@ -79,7 +79,7 @@ pub(super) fn keep_rows_below_seals(step: &mut Step, recent: &RecentBatches, ent
         });
         let batches = chain.map(|applied| (&applied.head, applied.batch.as_ref()));
         for rows in CertifiedRows::from_descending_chain(batches, cut.get_totals(payer)) {
-            step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
+            keep_rows(step, rows);
         }
     }
 }
@@ -87,8 +87,14 @@ pub(super) fn keep_rows_below_seals(step: &mut Step, recent: &RecentBatches, ent
 /// Keeps the valid ones of the `sealed_rows` that the ledger has sent, for the payees that never saw those batches.
 pub(super) fn keep_sealed_rows(step: &mut Step, chain: &mut Chain, sealed_rows: &[CertifiedRows]) {
     for rows in sealed_rows.iter().filter(|rows| rows.verify(&mut chain.verifier)) {
-        let body = HistoryBody::CertifiedRows(Box::new(rows.clone()));
-        step.record(HistoryRecord::AppendHistory(body));
+        keep_rows(step, rows.clone());
+    }
+}
+
+/// The history of format version 8 has no entry for `rows`.
+fn keep_rows(step: &mut Step, rows: CertifiedRows) {
+    if step.is_version_9_active() {
+        step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
     }
 }
 
@@ -102,7 +108,7 @@ pub(crate) fn keep_ancestor_heads(step: &mut Step, applied: &[AppliedBatch]) {
             payer == step.member && state.recovery().is_some() && state.sum_uncovered(Outgoing) > 0;
         let last_index = state.cut().get_head(payer).map_or(0, |last| get_certified_index(last));
         if is_forgotten && let Some(rows) = CertifiedRows::new(head.clone(), batch) {
-            step.record(HistoryRecord::AppendHistory(HistoryBody::CertifiedRows(rows.into())));
+            keep_rows(step, rows);
         }
         if head.header().index == last_index {
             continue;

@@ -8,6 +8,7 @@ pub(crate) mod statements;
 pub(crate) mod unmatched;
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{AccountId, AccountMap, AncestorRun, Membership};
@@ -41,14 +42,28 @@ pub(crate) struct FeedState {
     /// The first and last number of each statement that covers lost settlements, oldest first.
     pub statement_gaps: Vec<(u64, u64)>,
     pub receipt_backups: ReceiptBackups,
+    #[borsh(skip)]
     pub unmatched_remittances: UnmatchedRemittances,
     /// The member's latest certified headers, which are not in the history yet.
+    #[borsh(skip)]
     pub ancestors: AncestorRun,
 }
 
 impl Section for FeedState {
     const NAME: &str = "feed";
     const VERSION: u32 = 1;
+
+    fn write_extension(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        self.unmatched_remittances.serialize(bytes)?;
+        self.ancestors.serialize(bytes)?;
+        Ok(())
+    }
+
+    fn read_extension(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        self.unmatched_remittances = BorshDeserialize::deserialize(bytes)?;
+        self.ancestors = BorshDeserialize::deserialize(bytes)?;
+        Ok(())
+    }
 }
 
 impl FeedState {

@@ -18,9 +18,6 @@ use super::AcceptedPayment;
 
 /// A batch with more payments than this is stored as several entries.
 const MAX_WHOLE_PAYMENTS: usize = 4 * BLOCK_PAYMENTS;
-/// So is one with more light payees than this, in entries of about this many payments. Each of them asks for its
-/// receipt, which an entry with the whole batch rebuilds by hashing all of that.
-const MAX_WHOLE_LIGHT_ROWS: usize = 32;
 
 /// A saved batch of the member, or consecutive payments of a large one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,13 +89,12 @@ impl SentBatch {
     /// Splits a large batch of format 3 into entries of at most [`BLOCK_PAYMENTS`], from each of which
     /// its receipts can be rebuilt without the others.
     pub(crate) fn split_into_blocks(self) -> Vec<Self> {
-        let rows = self.payments.chunk_by(|left, right| left.request.payee == right.request.payee);
-        let mut light_rows = rows.rev().take_while(|row| row[0].request.payee.is_light());
-        let has_many_light_rows = light_rows.nth(MAX_WHOLE_LIGHT_ROWS).is_some();
-        let is_large = has_many_light_rows || self.payments.len() > MAX_WHOLE_PAYMENTS;
-        let entry_length = if has_many_light_rows { MAX_WHOLE_LIGHT_ROWS } else { BLOCK_PAYMENTS };
         let totals = match &self.rows {
-            SentRows::Totals(totals) if is_large && !totals.is_empty() => totals,
+            SentRows::Totals(totals)
+                if self.payments.len() > MAX_WHOLE_PAYMENTS && !totals.is_empty() =>
+            {
+                totals
+            }
             _ => return vec![self],
         };
         let (list, remittances) =
@@ -121,7 +117,7 @@ impl SentBatch {
             };
             for mut block in details.split_into_blocks() {
                 let block_length = take(&mut block.payments).len();
-                if payment_count > 0 && payment_count + block_length > entry_length {
+                if payment_count + block_length > BLOCK_PAYMENTS {
                     finish_entry(take(&mut paths), take(&mut payment_count));
                 }
                 paths.push((row.clone(), block));
@@ -221,48 +217,10 @@ mod tests {
 
     use super::*;
     use crate::api::PaymentRequest;
-    use crate::history::query::{PAGE_SCAN_LIMIT, find_receipt, read_receipts};
+    use crate::history::query::{find_receipt, read_receipts};
     use crate::history::{HistoryBody, HistoryEntry, HistoryStore, MemoryHistory};
 
     const PAYER: AccountId = AccountId(0);
-
-    #[test]
-    fn light_payee_gets_its_receipt_in_the_first_page_from_a_small_entry() -> io::Result<()> {
-        let network = TestNetwork::new(4, 0);
-        let (mut cut, history) = (Cut::new(&network.membership), &mut MemoryHistory::default());
-        network.pay(&mut cut, PAYER, &[]);
-        let mut all_rows = Vec::new();
-        // One payee per batch fills more than a page's scan. The last batch has many, and one long row.
-        let single_payees = (0..=PAGE_SCAN_LIMIT).map(|index| vec![index]);
-        let many_payees = [vec![1_000; 50], Vec::from_iter(1_001..1_100)].concat();
-        for indexes in single_payees.chain([many_payees]) {
-            let remittance = Remittance::new("id".to_owned(), String::new());
-            let create_payment =
-                |index| (AccountId::from_light_index(index), 1, remittance.clone());
-            let payments = Vec::from_iter(indexes.into_iter().map(create_payment));
-            let rows = network.pay_with_receipts(&mut cut, PAYER, &payments);
-            let accepted = payments.into_iter().map(|(payee, amount, remittance)| {
-                let options = Default::default();
-                let request = PaymentRequest { remittance, payee, amount, options };
-                Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
-            });
-            let get_total = |payee| cut.get_totals(PAYER).get(payee);
-            let batch = SentBatch::new(rows[0].to_head(), [0; 16], accepted.collect(), get_total);
-            for block in batch.split_into_blocks() {
-                assert!((1..=50).contains(&block.payments.len()));
-                assert_eq!(decode::<SentBatch>(&encode(&block))?, block);
-                let body = HistoryBody::Sent(block);
-                history.append(Arc::new(HistoryEntry { time_ms: 0, body }))?;
-            }
-            all_rows.extend(rows);
-        }
-        for row in all_rows {
-            let (pair, end_sequence) = ([PAYER, row.payee], row.get_sequences().end);
-            assert_eq!(read_receipts(history, pair, 0)?, (vec![row], None));
-            assert_eq!(read_receipts(history, pair, end_sequence)?, (Vec::new(), None));
-        }
-        Ok(())
-    }
 
     #[test]
     fn largest_batch_is_stored_as_blocks_that_rebuild_every_receipt() -> io::Result<()> {

@@ -74,8 +74,10 @@ impl Leader {
 
     /// Gives a newly connected `peer` the report that it has missed, and any resignation.
     pub(super) fn resend_link_report(&mut self, peer: AccountId) {
-        if let Some(until_turn) = self.aggregation.ranking.find_own_resignation(&self.step) {
-            self.step.send(peer, AggregationMessage::Resign { until_turn });
+        if let Some(until_turn) = self.aggregation.ranking.find_own_resignation(&self.step)
+            && self.step.is_version_9_active()
+        {
+            self.step.send(peer, AggregationMessage::ResignUntil { until_turn });
         }
         if let Some(report) =
             self.aggregation.ranking.topology.get_report(self.step.member).cloned()

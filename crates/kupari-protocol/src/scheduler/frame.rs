@@ -5,8 +5,9 @@
 //! | Tag | Frame | The `u32` | Then |
 //! |---|---|---|---|
 //! | 0, 1, 2 | A chunk of that [`Class`] | The unsent bytes of its message | At most [`CHUNK_BYTES`] of them |
-//! | 3 | A ping | A random token of 20 bits | |
-//! | 4 | An acknowledgement | 12 bits for the milliseconds for which the latest ping has waited at its receiver, and its token | |
+//! | 3 | A ping | A random token. Only the release of format version 8 uses more than 20 bits. | |
+//! | 4 | An acknowledgement | The token of the latest ping | |
+//! | 5 | The same, from version 9 on | 12 bits for the milliseconds for which that ping has waited at its receiver, and its token | |
 
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ pub const FRAME_HEADER_BYTES: usize = 5;
 pub const CHUNK_BYTES: usize = (8 << 10) - FRAME_HEADER_BYTES;
 const PING_TAG: u8 = 3;
 const ACK_TAG: u8 = 4;
+const DELAYED_ACK_TAG: u8 = 5;
 const TOKEN_BITS: u32 = 20;
 pub(super) const TOKEN_MASK: u32 = (1 << TOKEN_BITS) - 1;
 
@@ -117,9 +119,10 @@ impl FrameHeader {
         let (tag, value) = match self {
             Self::Chunk { class, remaining_bytes } => (class as u8, remaining_bytes),
             Self::Ping(token) => (PING_TAG, token),
+            Self::Ack { token, wait_ms } if wait_ms == 0 || token > TOKEN_MASK => (ACK_TAG, token),
             Self::Ack { token, wait_ms } => {
                 let wait_ms = wait_ms.min((u32::MAX >> TOKEN_BITS).into()) as u32;
-                (ACK_TAG, wait_ms << TOKEN_BITS | token & TOKEN_MASK)
+                (DELAYED_ACK_TAG, wait_ms << TOKEN_BITS | token)
             }
         };
         let mut bytes = [tag; FRAME_HEADER_BYTES];
@@ -132,7 +135,8 @@ impl FrameHeader {
         let value = u32::from_be_bytes(value);
         Some(match tag {
             PING_TAG => Self::Ping(value),
-            ACK_TAG => {
+            ACK_TAG => Self::Ack { token: value, wait_ms: 0 },
+            DELAYED_ACK_TAG => {
                 Self::Ack { token: value & TOKEN_MASK, wait_ms: (value >> TOKEN_BITS).into() }
             }
             _ => Self::Chunk { class: *Class::ALL.get(usize::from(tag))?, remaining_bytes: value },

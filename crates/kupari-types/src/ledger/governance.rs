@@ -1,6 +1,7 @@
 //! The ledger's state of owners, votes, handovers and bonds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,7 +25,7 @@ pub const MAX_APPLICATION_COUNT: usize = 128;
 pub const MAX_DEMAND_COUNT: usize = 8;
 
 /// The part of the ledger's state that concerns the membership. All of it is in each view.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Governance {
     /// The committees and the epoch.
     pub roster: Arc<Roster>,
@@ -72,14 +73,86 @@ pub struct Governance {
     pub ready_heights: BTreeMap<AccountId, u64>,
     /// The block since which a handover waits without a ready quorum of the present committee.
     pub stall_height: Option<u64>,
-    /// Whether a member has requested a handover that has not started yet.
-    pub is_handover_requested: bool,
-    /// By account that has requested handovers, the block in which it has its whole quota again.
-    pub request_refill_heights: BTreeMap<AccountId, u64>,
     /// The format versions.
     pub upgrade: Upgrade,
     /// Whether an owner has dissolved the network.
     pub is_dissolved: bool,
+    /// Whether a member has requested a handover that has not started yet.
+    pub is_handover_requested: bool,
+    /// By account that has requested handovers, the block in which it has its whole quota again.
+    pub request_refill_heights: BTreeMap<AccountId, u64>,
+}
+
+/// Encodes the fields in `version_8`, and then those in `version_9` if that version is active. Until then, the latter must
+/// keep their default values.
+macro_rules! implement_governance_encoding {
+    (version_8: [$($field:ident,)*], version_9: [$($extension:ident,)*],) => {
+        impl BorshSerialize for Governance {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(self.$field.serialize(writer)?;)*
+                if self.upgrade.is_version_9_active() {
+                    $(self.$extension.serialize(writer)?;)*
+                } else {
+                    $(debug_assert!(
+                        is_default(&self.$extension),
+                        concat!(stringify!($extension), " is set before format version 9 is active"),
+                    );)*
+                }
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Governance {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                let mut governance = Self {
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                    $($extension: Default::default(),)*
+                };
+                if governance.upgrade.is_version_9_active() {
+                    $(governance.$extension = BorshDeserialize::deserialize_reader(reader)?;)*
+                }
+                Ok(governance)
+            }
+        }
+    };
+}
+
+implement_governance_encoding! {
+    version_8: [
+        roster,
+        epoch_height,
+        finished_handover_height,
+        reporters,
+        demands,
+        demanded_seals,
+        claim_epochs,
+        promised_ballots,
+        first_bonded_epoch,
+        expiries,
+        first_evidence_generations,
+        evidence_expiries,
+        owners,
+        votes,
+        applications,
+        addresses,
+        arrivals,
+        earlier_settlement_counts,
+        admission_heights,
+        departures,
+        next_fault_tolerance,
+        ready_heights,
+        stall_height,
+        upgrade,
+        is_dissolved,
+    ],
+    version_9: [
+        is_handover_requested,
+        request_refill_heights,
+    ],
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// A demand for a seal, which starts unless the accepted head reaches `index` by `deadline_height`.
@@ -168,7 +241,9 @@ impl Governance {
     ) -> bool {
         let window = membership.config.genesis().parameters.closing_window_blocks;
         let last_height = height.saturating_add(window.saturating_mul(HANDOVER_REQUEST_BURST - 1));
-        (membership.get_current_committee().contains(account) || self.arrivals.contains(account))
+        self.upgrade.is_version_9_active()
+            && (membership.get_current_committee().contains(account)
+                || self.arrivals.contains(account))
             && !(self.is_dissolved || self.is_handover_under_way(membership))
             && self.request_refill_heights.get(&account).is_none_or(|&it| it <= last_height)
     }

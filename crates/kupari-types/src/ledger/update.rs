@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView, ViewChanges};
 use crate::crypto::Signature;
-use crate::encoding::get_encoded_size;
+use crate::encoding::{decode_extension, encode_extension, get_encoded_size};
 use crate::{AccountId, CertifiedRows, Cut, CutEntry, Domain, HeadIndexes, Membership};
 
 const MAX_LIGHT_HEAD_BYTES: usize = 8 << 20;
@@ -35,7 +35,9 @@ pub struct UpdateAnswer {
     pub view: SignedView,
     /// Present if the query has `head_indexes`.
     pub heads: Option<LedgerSigned<AcceptedHeads>>,
-    /// The batches that the seals among `heads` have executed. Each has the ledger's certificate.
+    /// The batches that the seals among `heads` have executed. Each has the ledger's certificate. Empty before format
+    /// version 9.
+    #[borsh(serialize_with = "encode_extension", deserialize_with = "decode_extension")]
     pub sealed_rows: Vec<CertifiedRows>,
 }
 

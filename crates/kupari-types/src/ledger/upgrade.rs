@@ -31,6 +31,7 @@ pub struct Upgrade {
     /// The version that every program writes. It never falls.
     pub active_version: FormatVersion,
     /// The members' latest announcements.
+    #[borsh(deserialize_with = "crate::encoding::decode_sorted_map")]
     pub member_versions: BTreeMap<AccountId, FormatVersion>,
     /// Present while the ledger, its mirror and a quorum support the version after `active_version`.
     pub activation: Option<Activation>,

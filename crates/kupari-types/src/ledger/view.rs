@@ -341,6 +341,7 @@ impl LedgerView {
             })
             || !self.governance.roster.extends(&other.governance.roster)
             || self.governance.first_bonded_epoch < other.governance.first_bonded_epoch
+            || self.governance.upgrade.active_version < other.governance.upgrade.active_version
     }
 
     /// Returns the number of members' seals that have ended, or that a restore has replaced.

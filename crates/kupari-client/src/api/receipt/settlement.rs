@@ -21,44 +21,61 @@ pub struct ReceiptSettlement {
     /// The ledger block in which the payment settled.
     pub ledger_height: u64,
     /// Whether `proof` shows that the receipt's header is that head or one of its ancestors. The receipt then
-    /// relies on no member's key. False if the payer did not supply the path.
+    /// relies on no member's key. Absent if the payer did not supply the path, and before format version 9.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ancestry_proven: bool,
     /// The payer's head in that settlement with the ledger's signature, and any path to it, in Base64. The other fields are derived from it.
     pub proof: String,
 }
 
 impl ReceiptSettlement {
-    /// Describes `signed`, if the ledger signed it and it has settled the payments of `receipt`. Returns `None`
-    /// also if there is a `path` that does not lead from the receipt's header to that head.
+    /// Describes `signed`, if the ledger signed it and it has settled the payments of `receipt`. The result has the form
+    /// of format version 8, which relies on the receipt's certificate.
     pub fn new(
+        membership: &Membership,
+        receipt: &Receipt,
+        signed: LedgerSigned<SettledHead>,
+    ) -> Option<Self> {
+        let proof = encode(&signed);
+        let head =
+            signed.verify(membership).filter(|it| it.has_settled(&receipt.certified.header))?;
+        Self::describe_head(&head, &proof, false)
+    }
+
+    /// Describes `signed`, if the ledger signed it and `path` leads to it from the header of `receipt`. Without a
+    /// `path`, it must have that header.
+    pub fn with_ancestry(
         membership: &Membership,
         receipt: &Receipt,
         signed: LedgerSigned<SettledHead>,
         path: Option<&AncestorProof>,
     ) -> Option<Self> {
-        let (proof, header) =
-            (BASE64_STANDARD.encode(encode(&(&signed, path))), &receipt.certified.header);
-        let head = signed.verify(membership)?;
-        let ancestry_proven = head.proves_ancestry(header, path);
-        if !ancestry_proven && (path.is_some() || !head.has_settled(header)) {
-            return None;
-        }
+        let (proof, header) = (encode(&(&signed, path)), &receipt.certified.header);
+        let head = signed.verify(membership).filter(|it| it.proves_ancestry(header, path))?;
+        Self::describe_head(&head, &proof, true)
+    }
+
+    fn describe_head(head: &SettledHead, proof: &[u8], ancestry_proven: bool) -> Option<Self> {
         let settled_at = Timestamp::from_millisecond(head.block.time_ms.try_into().ok()?).ok()?;
         Some(Self {
             statement: head.block.number,
             settled_at,
             ledger_height: head.block.height,
             ancestry_proven,
-            proof,
+            proof: BASE64_STANDARD.encode(proof),
         })
     }
 
     /// Returns whether `proof` is valid for `receipt`, and every other field matches it.
     pub(super) fn verify(&self, membership: &Membership, receipt: &Receipt) -> bool {
-        let parts = BASE64_STANDARD.decode(&self.proof).ok().and_then(|bytes| decode(&bytes).ok());
-        let expected = parts.and_then(|(signed, path): (_, Option<AncestorProof>)| {
-            Self::new(membership, receipt, signed, path.as_ref())
-        });
-        expected.as_ref() == Some(self)
+        let describe_proof = || {
+            let bytes = BASE64_STANDARD.decode(&self.proof).ok()?;
+            if !self.ancestry_proven {
+                return Self::new(membership, receipt, decode(&bytes).ok()?);
+            }
+            let (signed, path): (_, Option<AncestorProof>) = decode(&bytes).ok()?;
+            Self::with_ancestry(membership, receipt, signed, path.as_ref())
+        };
+        describe_proof().as_ref() == Some(self)
     }
 }

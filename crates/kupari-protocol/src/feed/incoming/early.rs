@@ -156,7 +156,8 @@ impl EarlyRemittances {
                 }
                 // A member that is merely behind would write every large proof to its log once more.
                 Attachment::UnknownBatch(proof)
-                    if may_be_skipped(step, key)
+                    if step.is_version_9_active()
+                        && may_be_skipped(step, key)
                         && (entry.encoded_bytes <= MAX_UNMATCHED_BYTES
                             || get_generation(key.1) < get_generation(cut.get_index(key.0))) =>
                 {
@@ -223,7 +224,8 @@ impl EarlyRemittances {
                 entry.query_delay_ms =
                     entry.query_delay_ms.saturating_add(entry.query_delay_ms / 2);
                 // On a congested link the bundle is probably on its way, and a cut would delay it.
-                if is_link_clear && !payer.is_light() && queried_payer != Some(payer) {
+                let can_query = is_link_clear && step.is_version_9_active() && !payer.is_light();
+                if can_query && queried_payer != Some(payer) {
                     step.send(payer, ChainMessage::HeadQuery { index });
                 }
             }

@@ -99,8 +99,13 @@ fn slow_aggregator_resigns() {
 /// Returns the members that resign within `duration_ms`.
 fn list_resignations(simulation: &mut LoadSimulation, duration_ms: u64) -> BTreeSet<usize> {
     simulation.collect_messages(duration_ms, |from, _, message| {
-        matches!(message, PeerMessage::Aggregation(AggregationMessage::Resign { .. }))
-            .then_some(from)
+        matches!(
+            message,
+            PeerMessage::Aggregation(
+                AggregationMessage::Resign | AggregationMessage::ResignUntil { .. }
+            )
+        )
+        .then_some(from)
     })
 }
 
