@@ -1,4 +1,3 @@
-# open:
 """The ledger must become ready once a file that both machines lost is copied into either data directory.
 
 The script copies `history/0` into the mirror's directory, or with --control into the ledger's.

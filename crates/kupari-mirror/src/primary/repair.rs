@@ -18,7 +18,7 @@ pub(super) struct RepairQueue {
     unchecked: Vec<FileName>,
     /// The rest of the current scrub pass.
     unscrubbed: Vec<FileName>,
-    /// Whether that pass is the first of this session. Until it ends, either copy may have a corrupt file.
+    /// Whether that pass is the first of this session, or the first after damage. Until it ends, either copy may have a corrupt file.
     is_first_pass: bool,
     /// Failed a check on at least one copy.
     damaged: BTreeSet<FileName>,
@@ -55,7 +55,12 @@ impl<D: Disk, L: Link> Primary<D, L> {
     pub fn read_file(&mut self, name: FileName) -> Result<Vec<u8>, Error> {
         self.ensure_synchronized()?;
         let (_, digest) = self.find_file(name).ok_or(Error::LostFile(name))?;
-        self.read_or_download_file(name, digest)
+        let repaired_count = self.repairs.repaired_count;
+        let contents = self.read_or_download_file(name, digest)?;
+        if self.repairs.repaired_count > repaired_count && is_permanent(name) {
+            self.suspect_all_files();
+        }
+        Ok(contents)
     }
 
     /// Copies one damaged file, or else checks that one batch of files exists on both copies, or else
@@ -102,7 +107,20 @@ impl<D: Disk, L: Link> Primary<D, L> {
             }
             files.push((name, digest));
         }
-        self.check_remote_files(files, CheckDepth::Contents)
+        self.check_remote_files(files.clone(), CheckDepth::Contents)?;
+        let RepairQueue { damaged, lost, .. } = &mut self.repairs;
+        lost.retain(|name| damaged.contains(name) || files.iter().all(|file| file.0 != *name));
+        if damaged.iter().any(|name| is_permanent(*name) && !lost.contains(name)) {
+            self.suspect_all_files();
+        }
+        Ok(())
+    }
+
+    /// Counts every file as pending again, because damage seldom affects only the file that revealed it.
+    fn suspect_all_files(&mut self) {
+        if !self.repairs.is_first_pass {
+            self.restart_checks();
+        }
     }
 
     pub(super) fn restart_checks(&mut self) {
@@ -122,6 +140,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
         let contents = self.download_file(name, digest)?;
         self.store.disk.write_file(name, &contents)?;
         self.repairs.repaired_count += 1;
+        self.repairs.lost.remove(&name);
         Ok(contents)
     }
 
@@ -135,8 +154,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
                 Ok(contents)
             }
             Response::File(_) => {
-                // No rule reads a block, and it expires anyway.
-                if !matches!(name, FileName::Block(_)) && self.repairs.lost.insert(name) {
+                if is_permanent(name) && self.repairs.lost.insert(name) {
                     tracing::error!("{}", Error::LostFile(name));
                 }
                 Err(Error::LostFile(name))
@@ -178,4 +196,9 @@ impl<D: Disk, L: Link> Primary<D, L> {
         let permanent = self.catalog.get(&name).map(|&digest| (name, digest));
         permanent.or_else(|| self.store.manifest.iter_blocks().find(|block| block.0 == name))
     }
+}
+
+/// No rule reads a block, and it expires anyway.
+fn is_permanent(name: FileName) -> bool {
+    !matches!(name, FileName::Block(_))
 }
