@@ -52,7 +52,13 @@ def load_cases() -> list[Case]:
 
 
 def classify_result(status: int, lines: list[str]) -> Verdict:
-    """Returns "error" after a timeout, a signal or an exception other than a missed precondition."""
+    """Returns "error" after a timeout, a signal or an exception other than a missed precondition.
+
+    >>> [classify_result(status, ["INCONCLUSIVE: too late"]) for status in (2, 1, 124, -9)]
+    ['missed', 'error', 'error', 'error']
+    >>> classify_result(2, ["Traceback (most recent call last):", "INCONCLUSIVE: 'id'"])
+    'error'
+    """
     if status == 0:
         return "holds"
     if status == 1 and any(line.startswith(BUG_PREFIXES) for line in lines):
