@@ -1,4 +1,3 @@
-# open:
 """No file of a backup that holds payments may be readable by other users. --control takes a full backup."""
 
 import os

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use kupari_protocol::history::HistoryPosition;
@@ -55,7 +56,8 @@ impl IncrementWriter {
         if start != end {
             let name = format_name_prefix(start.offset, end.offset) + "increment";
             let path = directory.join(&name);
-            output = Some(File::create_new(&path).map_err(describe_error("create", &path))?);
+            let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
+            output = Some(file.map_err(describe_error("create", &path))?);
             catalog.0.push(Segment::in_backup(name.into(), start.offset..end.offset));
         }
         let (directory, output) = (directory.to_owned(), output.map(BufWriter::new));
