@@ -162,6 +162,11 @@ impl NodeHandle {
         self.status.borrow().clone()
     }
 
+    /// Returns whether this node has no core, or waits for a leader or to catch up.
+    pub fn is_lagging(&self) -> bool {
+        crate::runtime::is_lagging(&self.status.borrow())
+    }
+
     /// Returns the size of this node's history, or 0 while its core is not running.
     pub fn get_history_bytes(&self) -> u64 {
         self.status.borrow().node.as_ref().map_or(0, |node| node.history_bytes)

@@ -12,6 +12,7 @@ mod join;
 mod leader;
 mod ledger_relay;
 mod memory_revert;
+mod node_count;
 mod overload;
 mod partial_history;
 mod probe;
@@ -41,6 +42,7 @@ use self::handover::Health;
 use self::join::Sharing;
 use self::leader::Leadership;
 pub(crate) use self::ledger_relay::LedgerRelay;
+use self::node_count::NodeCount;
 use self::overload::Overload;
 use self::register::Register;
 use self::rollback::LogOrigin;
@@ -154,6 +156,7 @@ pub struct Replica {
     follower: FollowerState,
     register: Register,
     takeover: Takeover,
+    node_count: NodeCount,
     exclusion: Option<Exclusion>,
     health: Health,
     overload: Overload,
@@ -200,6 +203,7 @@ impl Replica {
             follower: FollowerState::default(),
             register: Register::new(last.term),
             takeover: Takeover::default(),
+            node_count: NodeCount::default(),
             exclusion: None,
             health: Health::default(),
             overload: Overload::new(config.timeouts.clone()),

@@ -1,4 +1,3 @@
-# open:
 """A `queued` payment is durable, and the nodes may restart "in any order" after `--change-node-count` (docs/membership.md).
 
 A pair becomes one node. Node 0 restarts first, and a client schedules a payment on node 1 meanwhile. Node 1 stops last.

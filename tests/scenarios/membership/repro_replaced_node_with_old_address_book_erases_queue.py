@@ -1,5 +1,5 @@
-# open:
-# open: --trio
+# fixed:
+# fixed: --trio
 """One node that returns with an empty disk loses nothing confirmed (docs/fault-model.md, assumption 3).
 
 A firm grows from one node to two. Node 0 is later reinstalled from the files that `kupari member init` wrote, whose address book has

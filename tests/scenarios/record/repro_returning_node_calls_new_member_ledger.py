@@ -1,4 +1,3 @@
-# open:
 """A returning node names a firm that has joined "ledger" in events and payments, so a client books a payment twice.
 
 The node returns with an empty disk while the ledger is down. Until it has caught up, it forwards calls to its

@@ -1,5 +1,5 @@
-# open:
-# open: --backup
+# fixed:
+# fixed: --backup
 """After `member set-addresses`, `backup` and `restore` look for siblings at their former addresses.
 
 By default, `restore` succeeds beside a running sibling, which then erases the backup's queue.

@@ -16,7 +16,7 @@ use kupari_protocol::api::{
     Request, RequestError, Response,
 };
 use kupari_types::text::is_equivalent;
-use kupari_types::{AccountId, Genesis, Membership, Remittance};
+use kupari_types::{AccountId, Genesis, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -33,6 +33,7 @@ use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState};
 use crate::clock::to_unix_ms;
+use crate::handle::NodeHandle;
 
 /// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
@@ -200,7 +201,7 @@ pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentR
         let detail = format!("currency is {currency}, but the network's currency is {expected}");
         return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
     }
-    let payee = find_payee(membership, &payment.payee)?;
+    let payee = find_payee(&api.node, &payment.payee)?;
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
@@ -447,7 +448,7 @@ pub(super) async fn reconcile_payee(
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_permission(Permission::Admin)?;
-    let payee = find_payee(api.node.membership(), &name)?;
+    let payee = find_payee(&api.node, &name)?;
     call_for_acknowledgement(&api, &caller, Operation::Queue(QueueRequest::Reconcile { payee }))
         .await
 }
@@ -460,11 +461,8 @@ fn authorize_payee(caller: &Caller, name: &str) -> Result<(), ApiError> {
     })
 }
 
-pub(super) fn find_payee(membership: &Membership, name: &str) -> Result<AccountId, ApiError> {
-    if name == Genesis::LEDGER_NAME {
-        return Ok(membership.config.ledger_payee());
-    }
-    membership.registry.find_account(name).ok_or_else(|| {
+pub(super) fn find_payee(node: &NodeHandle, name: &str) -> Result<AccountId, ApiError> {
+    super::views::find_account(node, name)?.ok_or_else(|| {
         let detail =
             format!("payee {name:?} is not a member or a light account; /v1/accounts lists them");
         ApiError::new(ErrorCode::UnknownPayee, "payee", detail)

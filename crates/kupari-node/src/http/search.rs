@@ -6,7 +6,6 @@ use kupari_client::api::{
     Timestamp,
 };
 use kupari_protocol::api::{ListQuery, QueueRequest, Request};
-use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
 
@@ -122,10 +121,8 @@ pub(super) fn parse_cursor(text: Option<&str>, order: Order) -> Result<SearchCur
 }
 
 fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiError> {
-    let membership = node.membership();
     let find_counterparty = |name: String| {
-        let ledger = (name == Genesis::LEDGER_NAME).then(|| membership.config.ledger_payee());
-        ledger.or(membership.registry.find_account(&name)).ok_or_else(|| {
+        super::views::find_account(node, &name)?.ok_or_else(|| {
             let detail = format!(
                 "counterparty {name:?} is not a member or a light account; /v1/accounts lists them"
             );

@@ -155,8 +155,7 @@ fn parse_policy(node: &NodeHandle, token: &NewToken) -> Result<TokenPolicy, ApiE
         return Err(ApiError::new(ErrorCode::InvalidField, field, detail));
     }
     let find_payee = |name: &String| {
-        find_payee(node.membership(), name)
-            .map_err(|ApiError(it)| ApiError(it.with_field("payees")))
+        find_payee(node, name).map_err(|ApiError(it)| ApiError(it.with_field("payees")))
     };
     let is_granted =
         |permission: &Permission| token.permissions.contains(&convert_permission(*permission));

@@ -6,9 +6,10 @@ use kupari_client::api::{
 use kupari_protocol::api::{
     AccountChange, AccountChangeKind, ActionKind, BalanceCrossing, Cursor, Event, EventBody,
     Failure, FeedCorrection, FeedSum, MissingRange, PaymentStatus, PaymentView, Priority,
+    RequestError,
 };
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{AccountId, Remittance};
+use kupari_types::{AccountId, Genesis, Remittance};
 
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
@@ -16,6 +17,22 @@ use crate::reports::{convert_waiting_on, summarize_statement};
 
 pub(super) fn get_name(node: &NodeHandle, member: AccountId) -> String {
     node.membership().registry.get_name(member).to_owned()
+}
+
+/// Returns the account or the payee of withdrawals with this `name`. A node that has yet to catch up may lack
+/// the latest admissions, so its error is retryable.
+pub(super) fn find_account(
+    node: &NodeHandle,
+    name: &str,
+) -> Result<Option<AccountId>, RequestError> {
+    let membership = node.membership();
+    let ledger = (name == Genesis::LEDGER_NAME).then(|| membership.config.ledger_payee());
+    match ledger.or_else(|| membership.registry.find_account(name)) {
+        None if node.is_lagging() => {
+            Err(RequestError::NotReady(format!("the list of members, to look up {name:?}")))
+        }
+        account => Ok(account),
+    }
 }
 
 pub(super) fn format_cursor(cursor: Cursor) -> String {

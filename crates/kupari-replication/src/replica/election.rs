@@ -181,6 +181,9 @@ impl Replica {
             return;
         }
         if self.siblings.is_empty() {
+            if !self.may_begin_recovery() {
+                return;
+            }
             let ballot =
                 if self.is_sole_survivor() { self.promised.ballot } else { self.create_ballot() };
             let (term, vote) = (self.create_term(ballot), self.get_node_state());
@@ -214,7 +217,8 @@ impl Replica {
         let successor = (self.inherited_term == Some(self.log.get_last_position().term))
             .then_some(self.config.replica);
         let outcome = decide_election(&pre_votes, &self.config, successor)
-            .filter(|outcome| outcome.winner == self.config.replica)?;
+            .filter(|outcome| outcome.winner == self.config.replica)
+            .filter(|outcome| !outcome.is_recovery || self.may_begin_recovery())?;
         let ballot = match outcome.is_recovery {
             true => self.create_ballot(),
             false if self.is_pair() => self.promised.ballot,

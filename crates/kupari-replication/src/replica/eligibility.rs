@@ -145,6 +145,9 @@ impl Replica {
     /// If a sole writer dies, its sibling cannot replace it. So while no work waits, a node gives
     /// a silent sibling time to return.
     pub(super) fn needs_claim(&self) -> bool {
+        if !self.may_claim_register() {
+            return false;
+        }
         if self.is_sole_survivor() {
             return !self.is_voter && !self.can_continue_ballot();
         }

@@ -113,6 +113,9 @@ impl Replica {
     }
 
     fn describe_missing_quorum(&self) -> String {
+        if let Some(reason) = self.describe_node_count_wait() {
+            return reason;
+        }
         if let Some(nodes) = self.list_siblings(|sibling| sibling.has_different_replicas) {
             return format!(
                 "{nodes} to be configured with the node list {:?}",

@@ -372,3 +372,47 @@ fn requeue_of_a_stopped_sibling_does_not_stay_pending() {
         start_requeue(&mut cluster);
     }
 }
+
+#[test]
+fn only_address_waits_while_the_removed_node_has_the_only_complete_log() {
+    let (mut cluster, _) = start_with_backup(2);
+    stop_node(&mut cluster, 0);
+    cluster.wait_until(10_000, |cluster| cluster.get_replica(1).is_sole_writer());
+    let position = cluster.commit(1, 1);
+    (0..2).for_each(|node| cluster.crash(node));
+    let disks = [0, 1].map(|node| cluster.nodes[node].disk.clone());
+    for (kept_node, disk) in disks.into_iter().enumerate() {
+        start_single_address(&mut cluster, disk, kept_node);
+        cluster.get_process(0).replica.wait_for_removed_writer();
+        cluster.run_for(10_000);
+        assert_eq!(cluster.iter_leaders().count(), kept_node);
+    }
+    assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, 0));
+}
+
+#[test]
+fn removed_node_does_not_take_over_but_a_listed_one_does() {
+    for stopped_node in [0, 1] {
+        let (mut cluster, _) = start_with_backup(2);
+        for node in 0..2 {
+            cluster.get_process(node).replica.set_published_node_count(Some(1), true);
+        }
+        stop_node(&mut cluster, stopped_node);
+        cluster.run_for(20_000);
+        assert_eq!(cluster.get_replica(1 - stopped_node).is_sole_writer(), stopped_node == 1);
+    }
+}
+
+#[test]
+fn single_node_that_learns_of_siblings_late_stops_with_a_restored_log() {
+    for has_agreed_earlier in [false, true] {
+        let mut cluster = Cluster::start(1);
+        cluster.commit(0, 1);
+        let replica = &mut cluster.get_process(0).replica;
+        replica.set_published_node_count(None, has_agreed_earlier);
+        replica.set_published_node_count(Some(2), true);
+        cluster.run_for(10_000);
+        assert_eq!(cluster.iter_leaders().count(), usize::from(has_agreed_earlier));
+        assert_eq!(cluster.get_replica(0).is_log_restored(), !has_agreed_earlier);
+    }
+}

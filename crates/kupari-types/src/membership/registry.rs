@@ -161,7 +161,8 @@ impl AccountRegistry {
     pub fn get_name(&self, payee: AccountId) -> &str {
         match payee.is_light() {
             true => self.0.light.get(payee).map_or(UNKNOWN_NAME, |record| &record.name),
-            false => self.find_record(payee).map_or(Genesis::LEDGER_NAME, |record| &record.name),
+            false if payee.index() == self.0.founder_count => Genesis::LEDGER_NAME,
+            false => self.find_record(payee).map_or(UNKNOWN_NAME, |record| &record.name),
         }
     }
 }

@@ -1,0 +1,79 @@
+//! Keeps a node from continuing the log with another number of nodes than its member has published.
+//!
+//! Voters that already run together may go on until they are restarted, because the new list's recovery needs
+//! them. The exception is a node that the new list omits: the others could never get what it wrote alone.
+
+use super::rollback::LogOrigin;
+use super::{Replica, Role};
+
+/// What this process knows about the member's addresses on the ledger.
+#[derive(Debug, Default)]
+pub(super) struct NodeCount {
+    published: Option<usize>,
+    /// A block that this process has fetched agreed with its configuration.
+    is_confirmed: bool,
+    /// The node that the pair has removed is not declared lost.
+    awaits_removed_writer: bool,
+}
+
+impl Replica {
+    /// Takes the number of addresses in the member's latest record, if it has one. `is_current` says that
+    /// this process has read it from the ledger.
+    pub fn set_published_node_count(&mut self, published: Option<usize>, is_current: bool) {
+        self.node_count.published = published;
+        if self.find_other_node_count().is_none() {
+            self.node_count.is_confirmed |= is_current;
+        } else if self.config.count_configured_nodes() == 1
+            && !self.node_count.is_confirmed
+            && matches!(self.role, Role::Leader(_))
+        {
+            // It has led without its siblings, so its log must not outrank theirs.
+            (self.is_voter, self.log_origin) = (false, LogOrigin::Restored);
+            self.become_leaderless();
+        }
+    }
+
+    /// Makes a node with one address wait instead of rolling back, if the removed node of its pair wrote alone.
+    pub fn wait_for_removed_writer(&mut self) {
+        self.node_count.awaits_removed_writer = true;
+    }
+
+    /// Returns whether the published addresses let this node begin a recovery.
+    pub(super) fn may_begin_recovery(&self) -> bool {
+        self.find_other_node_count().is_none() && !self.is_awaiting_removed_writer()
+    }
+
+    /// Returns whether they let it claim the register.
+    pub(super) fn may_claim_register(&self) -> bool {
+        let is_listed = |count| usize::from(self.config.replica) < count;
+        self.may_begin_recovery()
+            || self.is_voter && self.find_other_node_count().is_some_and(is_listed)
+    }
+
+    /// Returns what a node that may not begin a recovery waits on.
+    pub(super) fn describe_node_count_wait(&self) -> Option<String> {
+        if self.is_awaiting_removed_writer() {
+            return Some(
+                "the data directory of the removed node, which wrote alone, or lost_replicas = [1]"
+                    .to_owned(),
+            );
+        }
+        let configured = self.config.count_configured_nodes();
+        self.find_other_node_count().map(|published| {
+            format!(
+                "an address book with the {published} nodes that this member has published; it has {configured}"
+            )
+        })
+    }
+
+    fn find_other_node_count(&self) -> Option<usize> {
+        self.node_count.published.filter(|&count| count != self.config.count_configured_nodes())
+    }
+
+    fn is_awaiting_removed_writer(&self) -> bool {
+        self.node_count.awaits_removed_writer
+            && !self.is_voter
+            && self.is_sole_survivor()
+            && self.get_effective_record().get_sole_writer().is_some_and(|writer| writer != 0)
+    }
+}
