@@ -1,7 +1,9 @@
 //! Applications to join, their admission, and the members' peer addresses.
 
-use kupari_types::ledger::{AddressRecord, Application, ApplicationTerms, MAX_APPLICATION_COUNT};
-use kupari_types::{AccountId, Digest};
+use kupari_types::ledger::{
+    AddressRecord, Application, ApplicationError, ApplicationTerms, MAX_APPLICATION_COUNT,
+};
+use kupari_types::{AccountId, Digest, GenesisError, MemberRecord};
 
 use crate::account::Account;
 use crate::contract::compute_closing_height;
@@ -14,10 +16,12 @@ impl Contract {
         &mut self,
         application: &Application,
     ) -> Result<bool, ExecutionError> {
-        let (terms, governance) = (&application.terms, &mut self.state.governance);
+        let (terms, governance) = (&application.terms, &self.state.governance);
         let digest = terms.compute_digest(&self.membership);
+        let account = self.membership.registry.find_account(&terms.member.name);
         if governance.applications.contains_key(&digest)
             || governance.roster.admitted().contains(&terms.member)
+                && account.is_some_and(|account| self.state.accounts[account].is_active())
         {
             return Ok(false);
         }
@@ -25,22 +29,51 @@ impl Contract {
             return Err(ExecutionError::ApplicationsClosed);
         }
         application.verify(&self.membership)?;
+        if let Some(other) = self.find_similar_application(&terms.member) {
+            return Err(ExecutionError::DuplicateApplication(other));
+        }
         let expiry_height = compute_closing_height(&self.membership, self.state.height);
-        governance.applications.insert(digest, (terms.clone(), expiry_height));
+        self.state.governance.applications.insert(digest, (terms.clone(), expiry_height));
         Ok(true)
+    }
+
+    /// Returns an open application that has the name or a key of `member`.
+    pub(crate) fn find_similar_application(&self, member: &MemberRecord) -> Option<Digest> {
+        let mut applications = self.state.governance.applications.iter();
+        let similar =
+            applications.find(|(_, (ApplicationTerms { member: other, owner_key, .. }, _))| {
+                other.name.eq_ignore_ascii_case(&member.name)
+                    || other.signing_key == member.signing_key
+                    || other.endorsement_key == member.endorsement_key
+                    || *owner_key == Some(member.signing_key)
+            });
+        similar.map(|(&digest, _)| digest)
+    }
+
+    /// Checks that a quorum's votes for the application with `digest` would open its account.
+    pub(crate) fn validate_admission(&self, digest: Digest) -> Result<(), ExecutionError> {
+        let governance = &self.state.governance;
+        let (terms, _) = governance
+            .applications
+            .get(&digest)
+            .ok_or(ExecutionError::UnknownApplication(digest))?;
+        if governance.is_dissolved {
+            return Err(ExecutionError::ApplicationsClosed);
+        }
+        let result = match self.has_opened_name(&terms.member.name) {
+            true => Err(GenesisError::Duplicate { member: terms.member.name.clone() }),
+            false => self.membership.validate_new_member(&terms.member),
+        };
+        Ok(result.map_err(ApplicationError::from)?)
     }
 
     /// Opens the account of the application with `digest`. It joins the next committee once it is ready.
     pub(crate) fn admit_member(&mut self, digest: &Digest) {
-        let Some((terms, _)) = self.state.governance.applications.remove(digest) else { return };
+        // An earlier motion of the same vote may have taken the name or a key.
+        let is_valid = self.validate_admission(*digest).is_ok();
+        let application = self.state.governance.applications.remove(digest);
+        let Some((terms, _)) = application.filter(|_| is_valid) else { return };
         let ApplicationTerms { member, owner_key, addresses } = terms;
-        // Another application may have taken the name or a key since.
-        if self.state.governance.is_dissolved
-            || self.has_opened_name(&member.name)
-            || self.membership.validate_new_member(&member).is_err()
-        {
-            return;
-        }
         self.update_roster(|roster| roster.admit_member(member));
         let (membership, state) = (&self.membership, &mut self.state);
         let new_accounts = membership.registry.accounts().skip(state.accounts.members().len());

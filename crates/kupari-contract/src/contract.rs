@@ -64,11 +64,19 @@ pub enum ExecutionError {
     WrongSerial { found: u64, expected: u64 },
     #[error("the request expired after block {0}")]
     ExpiredRequest(u64),
-    #[error("the new owner key is not a valid public key, or is a node key")]
+    #[error(
+        "expiry_height is {found}, but must be at most {max}, which is one closing window ahead"
+    )]
+    DistantExpiry { found: u64, max: u64 },
+    #[error(
+        "the new owner key is not a valid public key, or is a key of a node, the ledger or the issuer"
+    )]
     InvalidOwnerKey,
     #[error("the node key is also the owner key, so the request must name a new owner key")]
     SharedOwnerKey,
-    #[error("the new node key is not valid, has been used before, or is the owner key")]
+    #[error(
+        "the new node key is not valid, has been used before, or is an owner key or an applicant's"
+    )]
     InvalidNodeKey,
     #[error("the account has replaced its node key {0} times, which is the limit")]
     TooManyKeys(u32),
@@ -88,6 +96,8 @@ pub enum ExecutionError {
     InvalidApplication(#[from] ApplicationError),
     #[error("the network is dissolved, or has too many open applications")]
     ApplicationsClosed,
+    #[error("the open application {0} has the same name or key")]
+    DuplicateApplication(Digest),
     #[error("the issuer has not confirmed application {0}, or it has lapsed or been admitted")]
     UnknownApplication(Digest),
     #[error("cannot open the light account {0:?}: {1}")]
@@ -279,8 +289,7 @@ impl Contract {
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
         let mut statuses = Vec::with_capacity(transactions.len());
         for AuthenticatedTransaction { id, signed, .. } in transactions {
-            let result =
-                self.check_sender_key(id, &signed).and_then(|()| self.execute_transaction(&signed));
+            let result = self.execute_transaction(id, &signed);
             let outcome = match &result {
                 Ok(true) => Outcome::Applied { height },
                 Ok(false) => Outcome::Redundant { height },
@@ -317,8 +326,17 @@ impl Contract {
     }
 
     /// Returns whether the state changed. On an error it did not.
-    fn execute_transaction(&mut self, signed: &SignedTransaction) -> Result<bool, ExecutionError> {
+    fn execute_transaction(
+        &mut self,
+        id: Digest,
+        signed: &SignedTransaction,
+    ) -> Result<bool, ExecutionError> {
         let get_sender = || signed.sender().expect("the transaction needs a sender");
+        let key_result = self.check_sender_key(id, signed);
+        // A proof needs no sender, so a frozen key only loses the reward.
+        if !matches!(signed.transaction, Transaction::SubmitFraudProof(_)) {
+            key_result.clone()?;
+        }
         match &signed.transaction {
             Transaction::SubmitCheckpoint { entries, .. } => self.merge_checkpoint(entries),
             Transaction::SubmitFraudProof(proof) => {
@@ -326,7 +344,7 @@ impl Contract {
                     return Err(FraudProofError::Expired.into());
                 }
                 proof.verify(&self.membership, &mut self.verifier)?;
-                Ok(self.slash_offenders(proof, signed.sender()))
+                Ok(self.slash_offenders(proof, signed.sender().filter(|_| key_result.is_ok())))
             }
             Transaction::RequestSeal { generation } => self.request_seal(get_sender(), *generation),
             Transaction::SubmitLocks { payer, head, batches } => {

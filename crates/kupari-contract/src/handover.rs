@@ -102,6 +102,8 @@ impl Contract {
             governance.arrivals.iter().filter(|&it| accounts[it].is_active()).collect();
         let Some(next) = governance.find_next_committee(&self.membership) else {
             (governance.ready_heights, governance.stall_height) = Default::default();
+            // A vote that changes nothing must not lower f after a later departure.
+            governance.next_fault_tolerance = None;
             return;
         };
         let ready_members = MemberSet::from_iter(governance.ready_heights.keys().copied());

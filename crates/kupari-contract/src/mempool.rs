@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
-use kupari_types::ledger::{LedgerView, OwnerAction, Transaction};
+use kupari_types::ledger::{FraudProofError, LedgerView, OwnerAction, Transaction};
 use kupari_types::{AccountId, Digest, Membership};
 
 use self::checkpoint_lane::{CheckpointLane, LaneBudget};
@@ -100,11 +100,14 @@ impl Mempool {
         }
         match (&transaction.signed.transaction, transaction.signed.sender()) {
             (Transaction::SubmitFraudProof(proof), sender) => {
-                if proof.is_resolved(&self.view) {
+                if proof.has_taken_effect(&self.view) {
                     return Ok(TransactionStatus {
                         id,
                         outcome: Outcome::Redundant { height: max },
                     });
+                }
+                if proof.is_expired(&self.view.governance) {
+                    return Err(FraudProofError::Expired.into());
                 }
                 if let Some(id) = self.proofs.find_equivalent(proof, &self.view) {
                     return Ok(TransactionStatus { id, outcome: Outcome::Queued });
@@ -216,7 +219,9 @@ impl Mempool {
         self.account_transactions.resize(account_count, Vec::new());
         self.seals.add_accounts(account_count);
         self.checkpoints.add_accounts(&self.membership);
-        self.proofs.finish_block(&self.membership);
+        for id in self.proofs.finish_block(&self.membership, &self.view) {
+            self.outcomes.remove(&id);
+        }
         self.uploads.finish_block(&self.view, &executed.statuses);
         self.forget_dropped_parts();
         self.outcomes

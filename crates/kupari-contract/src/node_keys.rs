@@ -29,6 +29,7 @@ impl Contract {
             let record = keys.create_record(registry.get_record(account));
             if keys.signing_key == next_owner_key
                 || self.membership.validate_new_keys(&record).is_err()
+                || self.find_similar_application(&record).is_some()
             {
                 return Err(ExecutionError::InvalidNodeKey);
             }

@@ -2,9 +2,9 @@
 
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{
-    Governance, Motion, OwnerAction, SignedOwnerRequest, Tally, TransferKind, WalletTransfer,
+    Governance, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest, Tally, TransferKind,
+    WalletTransfer,
 };
-use kupari_types::text::normalize_text;
 use kupari_types::{AccountId, Digest, Domain, MemberSet};
 
 use crate::contract::compute_closing_height;
@@ -29,10 +29,9 @@ impl Contract {
         // Closing is all that the owner of a light account can do, so a replay is harmless.
         if account.is_light() {
             return match request.action {
-                _ if request.expiry_height < self.state.height => {
-                    Err(ExecutionError::ExpiredRequest(request.expiry_height))
+                OwnerAction::Leave => {
+                    self.check_expiry(request).map(|()| self.close_account(account))
                 }
-                OwnerAction::Leave => Ok(self.close_account(account)),
                 _ => Err(ExecutionError::NeedsMember),
             };
         }
@@ -40,9 +39,7 @@ impl Contract {
             let (found, expected) = (request.serial, owner.request_count);
             return Err(ExecutionError::WrongSerial { found, expected });
         }
-        if request.expiry_height < self.state.height {
-            return Err(ExecutionError::ExpiredRequest(request.expiry_height));
-        }
+        self.check_expiry(request)?;
         match &request.action {
             &OwnerAction::SetOwnerKey(key) => self.set_owner_key(account, key)?,
             OwnerAction::Leave => self.remove_member(account),
@@ -69,7 +66,8 @@ impl Contract {
         let OwnerAction::Redeem { ref id, amount } = request.action else {
             return Err(ExecutionError::InvalidRedemption);
         };
-        let id = Digest::compute(Domain::DepositId, &&*normalize_text(id));
+        // The admission has checked that `id` has its normal form.
+        let id = Digest::compute(Domain::DepositId, id);
         let transfer = WalletTransfer {
             height,
             member: request.account,
@@ -82,11 +80,20 @@ impl Contract {
             Ok(false)
         } else if !signed.verify(&self.membership, &self.state.governance) {
             Err(ExecutionError::NeedsOwnerKey)
-        } else if request.expiry_height < height {
-            Err(ExecutionError::ExpiredRequest(request.expiry_height))
         } else {
+            self.check_expiry(request)?;
             self.execute_transfer(transfer)
         }
+    }
+
+    /// Checks that `request` expires within one closing window from this block on.
+    fn check_expiry(&self, request: &OwnerRequest) -> Result<(), ExecutionError> {
+        let (found, height) = (request.expiry_height, self.state.height);
+        let max = compute_closing_height(&self.membership, height);
+        if found < height {
+            return Err(ExecutionError::ExpiredRequest(found));
+        }
+        (found <= max).then_some(()).ok_or(ExecutionError::DistantExpiry { found, max })
     }
 
     /// Starts closing the account of `sender`, if its node key is also its owner key.
@@ -163,9 +170,7 @@ impl Contract {
             Motion::SetFaultTolerance(count) if count as usize >= committee.member_count() => {
                 Err(ExecutionError::InvalidFaultTolerance(committee.member_count()))
             }
-            Motion::Admit(digest) if !self.state.governance.applications.contains_key(&digest) => {
-                Err(ExecutionError::UnknownApplication(digest))
-            }
+            Motion::Admit(digest) => self.validate_admission(digest),
             _ => Ok(()),
         }
     }
@@ -191,23 +196,21 @@ impl Contract {
     /// Closes every account, if no member is open or the committee has lacked a quorum for two closing windows.
     fn dissolve_network(&mut self, sender: AccountId) -> Result<(), ExecutionError> {
         let (membership, state) = (self.membership.clone(), &self.state);
-        if !membership.committee.contains(sender) {
+        let has_bond =
+            !state.accounts[sender].is_slashed && !membership.roster().is_unbonded(sender);
+        if !has_bond && !membership.committee.contains(sender) {
             return Err(ExecutionError::NotInCommittee(sender));
         }
         let window = membership.config.genesis().parameters.closing_window_blocks;
         let is_old = |height: u64| height.saturating_add(window.saturating_mul(2)) <= state.height;
-        let governance = &state.governance;
-        let stall_height = match governance.roster.is_joint() {
-            true => Some(governance.epoch_height),
-            false => governance.stall_height,
-        };
         let iter_heads =
             || state.accepted.iter_payers().filter_map(|it| state.accepted.get_head(it));
-        let is_stalled = stall_height.is_some_and(is_old)
+        let is_stalled = state.governance.find_stall_height().is_some_and(is_old)
             && iter_heads()
                 .filter(|head| !head.is_from_ledger())
                 .all(|head| is_old(head.header().block_height));
-        let mut members = membership.committee.members();
+        let mut members =
+            membership.get_latest_committees().into_iter().flat_map(|it| it.members());
         if !is_stalled && members.any(|member| state.accounts[member].is_active()) {
             return Err(ExecutionError::NotDissolvable);
         }

@@ -118,6 +118,8 @@ pub struct Watcher {
     tasks: [Option<Task>; 5],
     /// By payer, the indexes that finish the task of [`Reason::Handover`].
     handover_indexes: Vec<(AccountId, u64)>,
+    /// The block that headers had to name at the latest view, because a handover stalls.
+    liveness_height: Option<u64>,
     is_requested: bool,
     deadline_ms: u64,
     status: SettlementStatus,
@@ -153,6 +155,7 @@ impl Watcher {
             next_challenge_height: 0,
             tasks: Default::default(),
             handover_indexes: Vec::new(),
+            liveness_height: None,
             is_requested: false,
             deadline_ms: u64::MAX,
             status: SettlementStatus::default(),
@@ -469,7 +472,8 @@ impl Watcher {
     }
 
     /// Reports and demands wait for indexes, so during a handover a header without payments needs a
-    /// checkpoint too. Each finished task starts the next.
+    /// checkpoint too. Each finished task starts the next. While a handover waits, one checkpoint for each
+    /// named block shows the ledger that a quorum still certifies.
     fn watch_handover(
         &mut self,
         state: &impl SettlementState,
@@ -484,14 +488,16 @@ impl Watcher {
                     || self.unsettleable_payers.contains(&payer)
             })
         };
-        if has_stopped && !is_reached(&self.handover_indexes) {
+        let liveness_height = governance.find_liveness_height(&self.membership, view.height);
+        if (has_stopped || liveness_height.is_some()) && !is_reached(&self.handover_indexes) {
             return;
         }
-        let payers = self.differences.iter_payers().take_while(|_| has_stopped);
+        let is_due = has_stopped || liveness_height > self.liveness_height;
+        let payers = self.differences.iter_payers().take_while(|_| is_due);
         let indexes = Vec::from_iter(payers.map(|payer| (payer, state.cut().get_index(payer))));
         self.tasks[Reason::Handover as usize] =
             (!is_reached(&indexes)).then(|| self.create_task(outflows, view.height));
-        self.handover_indexes = indexes;
+        (self.handover_indexes, self.liveness_height) = (indexes, liveness_height);
     }
 
     fn create_task(&self, outflows: &Outflows, start_height: u64) -> Task {

@@ -201,7 +201,7 @@ impl Genesis {
     /// Checks the keys of the ledger, the issuer and every member, at about 1.5 ms per member.
     pub fn verify_keys(&self) -> Result<(), GenesisError> {
         let is_invalid = |key: PublicKey| {
-            key.has_small_order() || self.members.iter().any(|member| member.signing_key == key)
+            !key.is_valid() || self.members.iter().any(|member| member.signing_key == key)
         };
         if is_invalid(self.ledger_key) {
             return Err(GenesisError::InvalidLedgerKey);

@@ -1,4 +1,3 @@
-# open:
 """A double spender must lose its bond once an honest member submits the proof.
 
 Dishonest member 3 of 4 pays its whole deposit to each side of a partition. It then replaces its node key. While the ledger

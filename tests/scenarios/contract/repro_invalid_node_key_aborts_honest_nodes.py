@@ -1,5 +1,5 @@
-# open:
-# open: --honest-payments
+# fixed:
+# fixed: --honest-payments
 """No request of one member may stop the other members' nodes.
 
 Dishonest member 3 of 4 pays each honest member one minor unit, and withholds the texts. It then replaces its node key with the

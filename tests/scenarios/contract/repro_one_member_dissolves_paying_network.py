@@ -1,4 +1,3 @@
-# open:
 """The ledger must not dissolve a network in which a quorum keeps certifying payments.
 
 Member 2 of 4 is offline. Dishonest member 3 endorses every bundle, asks to leave, and never says that it is ready for the handover.

@@ -1,4 +1,3 @@
-# open:
 """A firm whose application a quorum has approved must get its account.
 
 The issuer confirms an application. Dishonest member 3 of 4 then replaces its node key, and edits the request so that it names the

@@ -1,5 +1,5 @@
-# open:
-# open: --same-name
+# fixed:
+# fixed: --same-name
 """`kupari member confirm` opens an application to votes, and a quorum's approval opens the account (docs/membership.md, "Joining").
 
 A firm that has left applies again with its name, key and amounts, and pays in again. With --same-name, two firms apply under one name,

@@ -1,4 +1,3 @@
-# open:
 """If too few members remain for a quorum, every firm still gets its money and its bond (docs/membership.md, "Dissolution").
 
 m4 leaves. As soon as it is out of the committee, the other firms stop for good, so the second handover never ends.

@@ -1,4 +1,3 @@
-# open:
 """A departure does not lower f, and votes lapse after one closing window (docs/membership.md, "Votes" and "The quorum").
 
 Seven members vote for f = 1. That is raised to 2, so the committee stays as it is, and the status shows no vote and no next committee.

@@ -1,4 +1,3 @@
-# open:
 """The issuer pays out once for each member and id whose redemption has succeeded, and the wallet falls by as much (docs/ledger.md, "Wallets").
 
 A member with 100.00 in its wallet sends three requests for 100.00, whose ids differ in their bytes and are canonically equivalent.

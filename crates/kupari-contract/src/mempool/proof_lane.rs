@@ -2,11 +2,14 @@
 //!
 //! A proof is verified before it is queued, and only if it slashes someone new or is the first to
 //! halt payouts. So the lane cannot be spammed: it receives at most one proof per account, and one more.
+//!
+//! A queued proof stands for all later ones with the same effects, so it must not fail. Proofs are the first
+//! transactions of a block, and each queued one is valid in the state after the previous block.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::ledger::{FraudProof, LedgerView, Transaction};
 use kupari_types::{AccountId, CertificateVerifier, Digest, Membership};
 
 use crate::limits::PROOF_LANE_BYTES;
@@ -22,9 +25,9 @@ pub(super) struct ProofLane {
     membership: Arc<Membership>,
     verifier: CertificateVerifier,
     queue: VecDeque<AuthenticatedTransaction>,
-    /// The first admitted proof against each member.
+    /// The first queued or executing proof against each member.
     slashing_ids: HashMap<AccountId, Digest>,
-    /// The first admitted proof that halts payouts.
+    /// The first queued or executing proof that halts payouts.
     halting_id: Option<Digest>,
     failure_counts: HashMap<Option<AccountId>, usize>,
 }
@@ -72,11 +75,15 @@ impl ProofLane {
         }
         let result = proof.verify(&self.membership, &mut self.verifier);
         result.inspect_err(|_| *failure_count += usize::from(needs_pairing))?;
+        self.record_effects(id, proof);
+        Ok(())
+    }
+
+    fn record_effects(&mut self, id: Digest, proof: &FraudProof) {
         for offender in proof.get_offenders() {
             self.slashing_ids.entry(offender).or_insert(id);
         }
         self.halting_id = self.halting_id.or(proof.halts_payouts().then_some(id));
-        Ok(())
     }
 
     pub(super) fn push(&mut self, transaction: AuthenticatedTransaction) {
@@ -93,9 +100,29 @@ impl ProofLane {
         self.queue.drain(..fitting_count).collect()
     }
 
-    pub(super) fn finish_block(&mut self, membership: &Arc<Membership>) {
+    /// Drops the queued proofs that are not valid after the block of `view`, and returns their ids.
+    pub(super) fn finish_block(
+        &mut self,
+        membership: &Arc<Membership>,
+        view: &LedgerView,
+    ) -> Vec<Digest> {
+        let has_new_roster = self.membership.roster() != membership.roster();
         self.membership = membership.clone();
         self.verifier.update_membership(membership);
         self.failure_counts.clear();
+        (self.slashing_ids, self.halting_id) = Default::default();
+        let mut dropped_ids = Vec::new();
+        for transaction in std::mem::take(&mut self.queue) {
+            if let Transaction::SubmitFraudProof(proof) = &transaction.signed.transaction
+                && !proof.is_expired(&view.governance)
+                && (!has_new_roster || proof.verify(membership, &mut self.verifier).is_ok())
+            {
+                self.record_effects(transaction.id, proof);
+                self.queue.push_back(transaction);
+            } else {
+                dropped_ids.push(transaction.id);
+            }
+        }
+        dropped_ids
     }
 }

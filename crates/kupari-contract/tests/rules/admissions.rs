@@ -31,7 +31,7 @@ impl Fixture {
     }
 
     /// Confirms the application of a firm with the keys of `seed`, and returns the motion to admit it.
-    fn confirm_application(&mut self, name: &str, seed: u8) -> Motion {
+    pub fn confirm_application(&mut self, name: &str, seed: u8) -> Motion {
         let (terms, keys) = (create_terms(name, &create_keys(seed)), create_keys(seed));
         self.assert_applied(AccountId::ISSUER, self.create_confirmation(&terms, &keys));
         Motion::Admit(terms.compute_digest(&self.network.membership))
@@ -87,10 +87,14 @@ fn application_needs_its_own_name_and_keys() {
 }
 
 #[test]
-fn first_of_two_applications_with_one_name_is_admitted_once() {
+fn name_and_keys_are_confirmed_and_admitted_once() {
     let mut fixture = Fixture::new(4);
-    let motions = [1, 2].map(|seed| fixture.confirm_application("new", seed));
-    fixture.cast_votes(0..3, &motions);
+    let motion = fixture.confirm_application("new", 1);
+    for (name, keys) in [("NEW", create_keys(2)), ("other", create_keys(1))] {
+        let confirmation = fixture.create_confirmation(&create_terms(name, &keys), &keys);
+        fixture.assert_rejected(AccountId::ISSUER, confirmation, "same name or key");
+    }
+    fixture.cast_votes(0..3, &[motion]);
     let keys = create_keys(1);
     fixture.assert_redundant(
         AccountId::ISSUER,
@@ -99,6 +103,10 @@ fn first_of_two_applications_with_one_name_is_admitted_once() {
     let registry = &fixture.network.membership.registry;
     assert_eq!(registry.iter_firms().count(), 5);
     assert_eq!(registry.get_record(NEW_MEMBER).signing_key, keys.get_public_key());
+    fixture.cast_votes(0..3, &[Motion::Evict(NEW_MEMBER)]);
+    let confirmation = fixture.create_confirmation(&create_terms("new", &keys), &keys);
+    let outcome = fixture.execute_transaction(AccountId::ISSUER, confirmation);
+    assert!(matches!(outcome, Outcome::Rejected { .. }), "{outcome:?}");
 }
 
 #[test]

@@ -100,7 +100,8 @@ fn retired_certificate_advances_no_cut_and_an_expired_one_halts_nothing() {
         fixture.finish_handover(0..3);
         fixture.assert_rejected(PAYEE, fixture.create_checkpoint(&cut), "retired");
         fixture.produce_blocks(block_count);
-        fixture.execute_transaction(PAYEE, proof.clone());
+        assert_eq!(fixture.submit_transaction(PAYEE, proof.clone()).is_ok(), is_halted);
+        fixture.produce_block();
         assert_eq!(fixture.ledger.view().is_halted, is_halted);
     }
 }

@@ -170,3 +170,44 @@ fn network_is_dissolved_only_after_two_closing_windows_without_a_quorum() {
         assert_eq!((account.wallet, account.bond), (u128::from(DEPOSIT + TestNetwork::BOND), 0));
     }
 }
+
+#[test]
+fn request_that_expires_after_more_than_one_closing_window_is_rejected() {
+    let mut fixture = Fixture::new(4);
+    let (membership, view) = (&fixture.network.membership, fixture.ledger.view());
+    let mut request = OwnerRequest::new(membership, view, PAYER, OwnerAction::Leave);
+    request.expiry_height += 2;
+    let signed = request.sign(membership, fixture.network.keys[PAYER.index()].as_ref());
+    fixture.assert_rejected(PAYEE, Transaction::Owner(signed), "one closing window ahead");
+}
+
+#[test]
+fn ledger_key_is_no_owner_key() {
+    let mut fixture = Fixture::new(4);
+    let action = OwnerAction::SetOwnerKey(fixture.network.ledger_keys.get_public_key());
+    assert!(matches!(fixture.execute_request(PAYER, action), Outcome::Rejected { .. }));
+}
+
+#[test]
+fn vote_that_changes_nothing_does_not_lower_f_after_a_later_departure() {
+    let mut fixture = Fixture::new(7);
+    fixture.cast_votes(0..5, &[Motion::SetFaultTolerance(1)]);
+    fixture.execute_request(AccountId(6), OwnerAction::Leave);
+    fixture.run_handover(0..7);
+    let committee = &fixture.network.membership.committee;
+    assert_eq!((committee.member_count(), committee.fault_tolerance()), (6, 2));
+}
+
+#[test]
+fn former_member_dissolves_only_while_its_bond_is_locked() {
+    let leaver = AccountId(4);
+    for (handover_count, expected) in [(1, true), (2, false)] {
+        let mut fixture = Fixture::new(5);
+        fixture.execute_request(leaver, OwnerAction::Leave);
+        (0..handover_count).for_each(|_| fixture.run_handover(0..4));
+        fixture.execute_request(PAYER, OwnerAction::Leave);
+        fixture.produce_blocks(2 * CLOSING_WINDOW);
+        fixture.execute_request(leaver, OwnerAction::Dissolve);
+        assert_eq!(fixture.ledger.view().governance.is_dissolved, expected);
+    }
+}

@@ -137,7 +137,7 @@ fn redemption_needs_the_owner_and_the_issuer_and_executes_once() {
     fixture.assert_applied(ISSUER, create_credit(1, PAYER, 70));
     let (membership, keys) = (fixture.network.membership.clone(), fixture.network.keys.clone());
     let sign = |signer: AccountId, action| {
-        let request = OwnerRequest { account: PAYER, serial: 0, expiry_height: 50, action };
+        let request = OwnerRequest { account: PAYER, serial: 0, expiry_height: CLOSING_WINDOW, action };
         request.sign(&membership, keys[signer.index()].as_ref())
     };
     let create_request =
@@ -155,8 +155,15 @@ fn redemption_needs_the_owner_and_the_issuer_and_executes_once() {
     ] {
         fixture.assert_rejected(ISSUER, Transaction::Redeem(refused), reason);
     }
+    fixture.assert_applied(ISSUER, Transaction::Redeem(create_request(PAYER, "\u{c5}", 1)));
+    for id in ["\u{212b}", "A\u{30a}", "\u{212a}", "", &"a".repeat(kupari_types::MAX_ID_BYTES + 1)]
+    {
+        let result =
+            fixture.submit_transaction(ISSUER, Transaction::Redeem(create_request(PAYER, id, 1)));
+        assert_eq!(result, Err(AdmissionError::InvalidRedemptionId), "{id:?}");
+    }
     fixture.produce_blocks(50);
     fixture.assert_rejected(ISSUER, Transaction::Redeem(create_request(PAYER, "b", 1)), "expired");
     fixture.assert_redundant(ISSUER, Transaction::Redeem(request));
-    assert_eq!(fixture.get_account(PAYER).wallet, 20);
+    assert_eq!(fixture.get_account(PAYER).wallet, 19);
 }

@@ -90,7 +90,8 @@ impl IntoResponse for ApiError {
             }
             Self::Admission(
                 UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
-                | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart,
+                | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart
+                | InvalidRedemptionId,
             )
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),

@@ -6,6 +6,7 @@
 
 mod encryption;
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
@@ -93,8 +94,9 @@ impl Transport {
         if self.needs_carrier(to)
             && handshaker.membership.get().registry.find_record(to).is_some()
             && self.forwarding.admit_message(handshaker.local.member, bytes.len())
+            && let Some(pair) = self.find_pair(to)
         {
-            let ciphertext = self.get_pair(to).cipher.encrypt_message(bytes.to_vec());
+            let ciphertext = pair.cipher.encrypt_message(bytes.to_vec());
             let envelope = encode_envelope(FORWARD_TAG, to, &ciphertext);
             let peers =
                 handshaker.membership.get().registry.accounts().filter(|&peer| self.has_link(peer));
@@ -125,7 +127,7 @@ impl Transport {
         if !self.needs_carrier(sender) {
             return None;
         }
-        let pair = self.get_pair(sender);
+        let pair = self.find_pair(sender)?;
         let salt = ciphertext.last_chunk().filter(|salt| !pair.recent_salts.contains(salt))?;
         let message = pair.cipher.decrypt_message(ciphertext)?;
         pair.recent_salts.truncate(RECENT_MESSAGE_COUNT - 1);
@@ -147,16 +149,15 @@ impl Transport {
             .is_some_and(|state| state.get_sending_link().is_some())
     }
 
-    fn get_pair(&mut self, remote: AccountId) -> &mut Pair {
+    fn find_pair(&mut self, remote: AccountId) -> Option<&mut Pair> {
         let (handshaker, keys) = (&self.connector.handshaker, &self.forwarding.keys);
-        self.forwarding.pairs.entry(remote).or_insert_with(|| Pair {
-            cipher: PairCipher::new(
-                handshaker.membership.get(),
-                keys,
-                handshaker.local.member,
-                remote,
-            ),
-            recent_salts: VecDeque::new(),
+        Some(match self.forwarding.pairs.entry(remote) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let (membership, local) = (handshaker.membership.get(), handshaker.local.member);
+                let cipher = PairCipher::new(membership, keys, local, remote)?;
+                entry.insert(Pair { cipher, recent_salts: VecDeque::new() })
+            }
         })
     }
 }

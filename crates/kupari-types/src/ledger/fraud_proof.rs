@@ -127,8 +127,12 @@ impl FraudProof {
 
     /// Returns whether `view` already shows every effect of this proof, or the proof has expired.
     pub fn is_resolved(&self, view: &LedgerView) -> bool {
-        self.is_expired(&view.governance)
-            || (view.is_halted || !self.halts_payouts())
-                && self.get_offenders().iter().all(|&it| view.get_account(it).is_slashed)
+        self.is_expired(&view.governance) || self.has_taken_effect(view)
+    }
+
+    /// Returns whether `view` already shows every effect of this proof.
+    pub fn has_taken_effect(&self, view: &LedgerView) -> bool {
+        (view.is_halted || !self.halts_payouts())
+            && self.get_offenders().iter().all(|&it| view.get_account(it).is_slashed)
     }
 }

@@ -248,6 +248,23 @@ impl Governance {
             && self.request_refill_heights.get(&account).is_none_or(|&it| it <= last_height)
     }
 
+    /// Returns the block since which a required handover has made no progress, if there is one.
+    pub fn find_stall_height(&self) -> Option<u64> {
+        if self.roster.is_joint() { Some(self.epoch_height) } else { self.stall_height }
+    }
+
+    /// Returns the block that headers must name after the block at `height`, if a handover has stalled for
+    /// half a closing window. A certified header that names it prevents a dissolution.
+    ///
+    /// It is at least half a window old, so every member that may endorse has seen it. It changes four
+    /// times per window.
+    pub fn find_liveness_height(&self, membership: &Membership, height: u64) -> Option<u64> {
+        let window = membership.config.genesis().parameters.closing_window_blocks;
+        let latest_height = height.checked_sub(window.div_ceil(2))?;
+        (!self.is_dissolved && self.find_stall_height()? <= latest_height)
+            .then(|| latest_height - latest_height % window.div_ceil(4))
+    }
+
     /// Returns whether a handover has started, or waits for ready members.
     pub fn is_handover_under_way(&self, membership: &Membership) -> bool {
         self.roster.is_joint() || self.find_next_committee(membership).is_some()

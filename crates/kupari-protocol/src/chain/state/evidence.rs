@@ -1,13 +1,13 @@
 //! The fraud proofs that the member keeps until the ledger acts on them.
 //!
 //! A further proof of one kind against one payer is kept only if it is the first to implicate the payer or
-//! the first to implicate endorsers, which bounds their memory.
+//! the first to implicate endorsers, or if it expires later, which bounds their memory.
 
 use std::mem::discriminant;
 use std::ops::Range;
 
 use kupari_types::ledger::FraudProof;
-use kupari_types::{AccountId, Batch, Head};
+use kupari_types::{AccountId, Batch, Generation, Head};
 
 use crate::state::MemberState;
 
@@ -16,7 +16,9 @@ impl MemberState {
     pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
         let payer = get_offending_payer(proof);
         let is_equivalent = |other: &FraudProof| {
-            discriminant(other) == discriminant(proof) && rank_proof(other) >= rank_proof(proof)
+            discriminant(other) == discriminant(proof)
+                && rank_proof(other) >= rank_proof(proof)
+                && get_key_generation(other) >= get_key_generation(proof)
         };
         // A freeze may yet take the key of a generation that has not started.
         let is_key_known = match proof {
@@ -69,6 +71,14 @@ impl MemberState {
 fn rank_proof(proof: &FraudProof) -> (bool, bool) {
     let (offenders, payer) = (proof.get_offenders(), get_offending_payer(proof));
     (offenders.iter().any(|&member| member != payer), offenders.contains(&payer))
+}
+
+/// Returns the generation of a double spend. It expires with the key of that generation.
+fn get_key_generation(proof: &FraudProof) -> Option<Generation> {
+    match proof {
+        FraudProof::DoubleSpend(headers) => Some(headers[0].header.generation()),
+        _ => None,
+    }
 }
 
 fn get_offending_payer(proof: &FraudProof) -> AccountId {
