@@ -145,6 +145,22 @@ export function createPaymentSummary(payment) {
 }
 
 /** @param {AcceptedPayment} payment */
+function describeOtherRows({ atomic_count = 1, atomic_total_minor, currency }) {
+  const total = atomic_total_minor && `, ${formatAmount(atomic_total_minor)} ${currency} in all`;
+  return atomic_count > 1 ? `${atomic_count - 1} more${total ?? ""}. All are paid, or none.` : null;
+}
+
+/** @param {AcceptedPayment} payment */
+function describeHold({ hold, waiting_on, released_by }) {
+  if (!hold || waiting_on !== "approval") {
+    return null;
+  }
+  return released_by
+    ? "It has been released already, so an approval pays it."
+    : "An approval reserves the funds. It is paid only if it is released before it expires.";
+}
+
+/** @param {AcceptedPayment} payment */
 export function createPaymentDetails(payment) {
   const { meaning } = describeStatus(payment);
   return createFieldList([
@@ -158,10 +174,12 @@ export function createPaymentDetails(payment) {
       : ["Accepted", formatTime(payment.accepted_at)],
     ["Payer", createIsolatedText(payment.payer)],
     ...listSubmittedFields(payment),
+    ["Together with", describeOtherRows(payment)],
+    ["Hold", describeHold(payment)],
     [
-      "Together with",
-      payment.atomic_count && payment.atomic_count > 1
-        ? `${payment.atomic_count - 1} more. Any action applies to all of them.`
+      "Suspended",
+      payment.suspended
+        ? "A token that submitted, approved or released it was revoked. Check that it is genuine."
         : null,
     ],
     ["Submitted by", payment.created_by],

@@ -1,6 +1,7 @@
 /** @file The table of payments, and one payment's details with its receipt. */
 
 /** @import { ApiClient } from "./api.js" */
+/** @import { Column } from "./dom.js" */
 /** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
 import { formatAmount, formatPaymentAmount } from "./amount.js";
 import { describeError } from "./api.js";
@@ -22,6 +23,7 @@ import { formatTime } from "./time.js";
 
 /** The number of newest payments with one text among which a replacement is searched for. */
 const REPLACEMENT_SEARCH_LIMIT = 100;
+const MAX_PAGE_LIMIT = 1000;
 /** By the last segment of the action's path. */
 const ACTIVITIES = {
   approve: "Approving",
@@ -114,13 +116,55 @@ export async function listPayments(client, query, limit) {
     /** @type {Page<ListedPayment>} */
     const page = await client.getJson("payments", {
       ...query,
-      limit: String(limit - payments.length),
+      limit: String(Math.min(limit - payments.length, MAX_PAGE_LIMIT)),
       ...(cursor && { cursor }),
     });
     payments.push(...page.data);
     cursor = page.next_cursor;
   } while (cursor !== null && payments.length < limit);
   return payments;
+}
+
+/**
+ * Fills `container` with every payment of the atomic request of `payment`. Returns whether it could.
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} payment
+ * @param {HTMLElement} container
+ */
+async function showAtomicRows(client, { atomic_id = "", atomic_count = 1, currency }, container) {
+  try {
+    const query = { atomic_id, status: "queued", order: "oldest" };
+    const rows = await listPayments(client, query, atomic_count);
+    /** @type {Column<ListedPayment>[]} */
+    const columns = [
+      {
+        title: "Payee",
+        className: "counterparty",
+        createCell: (it) => createIsolatedText(it.payee),
+      },
+      {
+        title: "Payment id",
+        className: "purpose",
+        createCell: (it) => createIsolatedText(it.id ?? ""),
+      },
+      { title: "Invoice and reference", className: "purpose", createCell: createPurpose },
+      {
+        title: `Amount (${currency})`,
+        className: "amount",
+        createCell: (it) => formatAmount(it.amount_minor),
+      },
+    ];
+    const isComplete = rows.length === atomic_count;
+    container.replaceChildren(
+      isComplete ? createTable("payments", columns, rows) : "Not all of them are queued any more.",
+    );
+    return isComplete;
+  } catch (error) {
+    container.replaceChildren(
+      createElement("p", "error", `They cannot be listed. ${describeError(error)}`),
+    );
+    return false;
+  }
 }
 
 /**
@@ -200,12 +244,16 @@ async function awaitInDialog(client, payment, activity, request, onResult) {
  * @param {string} errorText
  */
 async function showPaymentDialog(client, payment, errorText = "") {
-  const { payer, sequence } = payment;
-  /** @param {keyof typeof ACTIVITIES} action */
-  const changePayment = (action) => {
+  const { payer, sequence, atomic_count = 1, atomic_total_minor = payment.amount_minor } = payment;
+  const isAtomic = atomic_count > 1 && payment.status === "queued";
+  /**
+   * @param {keyof typeof ACTIVITIES} action
+   * @param {Record<string, string>} [query]
+   */
+  const changePayment = (action, query) => {
     const activity = ACTIVITIES[action];
     /** @type {Promise<{result: Payment}>} */
-    const request = client.postJson(`${getPaymentPath(payment)}/${action}`);
+    const request = client.postJson(`${getPaymentPath(payment)}/${action}`, query);
     void awaitInDialog(client, payment, activity, request, ({ result }) =>
       showPaymentDialog(client, result),
     );
@@ -218,9 +266,28 @@ async function showPaymentDialog(client, payment, errorText = "") {
     );
   }
   if ((client.canPay || client.canApprove) && payment.status === "queued") {
-    buttons.push(createButton("Cancel payment", "", () => changePayment("cancel")));
+    const label = isAtomic ? `Cancel all ${atomic_count} payments` : "Cancel payment";
+    buttons.push(createButton(label, "", () => changePayment("cancel")));
   }
-  const amount = formatPaymentAmount(payment);
+  const total = formatPaymentAmount({ ...payment, amount_minor: atomic_total_minor });
+  const rows = createElement("div", "table-frame entries", "Loading…");
+  const areRowsShown = isAtomic ? showAtomicRows(client, payment, rows) : null;
+  /**
+   * The node refuses the action unless it covers exactly the sum on the button.
+   * @param {string} verb
+   * @param {"approve" | "release"} action
+   */
+  const createPayingButton = (verb, action) => {
+    const label = isAtomic ? `${verb} all ${atomic_count}: ${total}` : `${verb} ${total}`;
+    const button = createButton(label, "primary", () =>
+      changePayment(action, isAtomic ? { atomic_total_minor } : {}),
+    );
+    button.disabled = isAtomic;
+    void areRowsShown?.then((isShown) => {
+      button.disabled = !isShown;
+    });
+    return button;
+  };
   if (
     client.canPay &&
     "direction" in payment &&
@@ -234,10 +301,10 @@ async function showPaymentDialog(client, payment, errorText = "") {
     payment.waiting_on === "approval" &&
     payment.created_by !== client.tokenName
   ) {
-    buttons.push(createButton(`Approve ${amount}`, "primary", () => changePayment("approve")));
+    buttons.push(createPayingButton("Approve", "approve"));
   }
   if (client.canPay && payment.waiting_on === "release") {
-    buttons.push(createButton(`Release ${amount}`, "primary", () => changePayment("release")));
+    buttons.push(createPayingButton("Release", "release"));
   }
   if (client.canPay && payment.waiting_on === "confirmation") {
     const reviewPayment = () =>
@@ -248,7 +315,9 @@ async function showPaymentDialog(client, payment, errorText = "") {
   }
   const details = createPaymentDetails(payment);
   const alert = Object.assign(createElement("p", "error", errorText), { role: "alert" });
-  showDialog("Payment", errorText ? [alert, details] : [details], buttons);
+  const heading = createElement("h2", "", `These ${atomic_count} payments go together: ${total}`);
+  const content = [...(errorText ? [alert] : []), ...(isAtomic ? [heading, rows] : []), details];
+  showDialog("Payment", content, buttons);
   const latest = await waitForChange(client, payment, details, () => details.checkVisibility());
   if (latest) {
     void showPaymentDialog(client, latest);

@@ -66,6 +66,9 @@ interface PaymentFields {
   hold?: boolean;
   refund_of?: PaymentKey;
   atomic_count?: number;
+  atomic_total_minor?: string;
+  atomic_id?: string;
+  suspended?: boolean;
   created_by?: string;
   approved_by?: string;
   released_by?: string;

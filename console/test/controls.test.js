@@ -82,6 +82,55 @@ testSpending("a hold is reserved until it is released", 700n, async (page) => {
   await dialog.getByText("Paid and final").waitFor();
 });
 
+testSpending("an action on an atomic request shows all of it", 1_351_200n, async (page) => {
+  const rules = "--name erp --permissions read,pay --approval-above 5";
+  const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();
+  const payments = ["900000", "450000", "1200"].map((amount_minor, index) => ({
+    ...{ id: `row-${index}`, payee: `member-${index + 1}`, amount_minor, hold: true },
+  }));
+  const response = await fetch(`${devnet.getNode().url}/v1/payments/bulk?atomic=true`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify({ payments }),
+  });
+  assert.equal(response.status, 200);
+  await page.getByRole("link", { name: "Approvals" }).click();
+  await page.locator("#approval-results tr", { hasText: "member-3" }).getByRole("button").click();
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("An approval reserves the funds").waitFor();
+  for (const verb of ["Approve", "Release"]) {
+    const button = dialog.getByRole("button", { name: `${verb} all 3: 13,512.00 EUR` });
+    await button.waitFor();
+    await dialog.getByRole("button", { name: "Cancel all 3 payments" }).waitFor();
+    await dialog.locator("tbody tr").nth(2).waitFor();
+    assert.deepEqual(await dialog.locator("tbody tr").allTextContents(), [
+      "member-1row-09,000.00",
+      "member-2row-14,500.00",
+      "member-3row-212.00",
+    ]);
+    await saveScreenshot(page, "atomic-request");
+    await button.click();
+  }
+  await dialog.getByText("Paid and final").waitFor();
+});
+
+testSignedIn("an approver is told that a revocation has suspended a payment", async (page) => {
+  const rules = "--name leaked --permissions pay";
+  const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();
+  const payment = { id: "suspect", payee: "member-1", amount_minor: "1", hold: true };
+  const response = await fetch(`${devnet.getNode().url}/v1/payments`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(payment),
+  });
+  assert.equal(response.status, 202);
+  await devnet.runCommand("tokens revoke --member 0 --name leaked");
+  const dialog = await openWaitingPayment(page, "approval");
+  await dialog.getByText("approved or released it was revoked").waitFor();
+  await dialog.getByRole("button", { name: "Cancel payment" }).click();
+  await dialog.getByText("Cancelled by").waitFor();
+});
+
 testSpending("a received payment is refunded in part from its details", -500n, async (page) => {
   await devnet.runCommand("pay --member 2 --payee member-0 --amount 8 --invoice REFUND-1");
   await page.locator("#live-payments tr", { hasText: "REFUND-1" }).getByRole("button").click();

@@ -15,7 +15,8 @@ mod statement;
 mod status;
 
 pub use access::{
-    ApprovalRequest, AuditEntry, AuditPage, AuditQuery, NewToken, Permission, Token, TokenList,
+    ActionQuery, ApprovalRequest, AuditEntry, AuditPage, AuditQuery, NewToken, Permission, Token,
+    TokenList,
 };
 pub use account::{
     Account, AccountPage, AccountQuery, Acknowledgement, Balance, BalanceAlert, Member, MemberList,

@@ -5,6 +5,7 @@
 mod output;
 mod output_file;
 
+mod atomic_request;
 mod commands;
 mod connection;
 mod interruption;

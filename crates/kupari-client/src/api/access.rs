@@ -112,9 +112,19 @@ pub struct TokenList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ApprovalRequest {
-    /// At most 10,000 ids.
+    /// At most 10,000 ids, with all or none of those of each atomic request.
     #[schema(max_items = 10_000)]
     pub ids: Vec<String>,
+}
+
+/// The query of the approval or the release of one payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ActionQuery {
+    /// The sum that the caller expects the call to cover. Required if `atomic_count` exceeds 1.
+    #[param(format = "uint64")]
+    pub atomic_total_minor: Option<u64>,
 }
 
 /// The query of `GET /v1/audit`.

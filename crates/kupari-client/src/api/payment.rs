@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::{Problem, RemittanceDetails};
-use crate::amount::{format_decimal, minor_units};
+use crate::amount::{format_decimal, minor_units, optional_minor_units};
 use crate::time::deserialize_timestamp;
 
 /// The response header whose value is `true` if the payment's id had been accepted before.
@@ -240,6 +240,17 @@ pub struct PrivateFields {
     /// The number of payments in the atomic request that submitted it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub atomic_count: Option<u32>,
+    /// The sum of that request. An approval or a release applies to all of it.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "optional_minor_units")]
+    #[schema(value_type = Option<String>, pattern = "^[1-9][0-9]*$")]
+    pub atomic_total_minor: Option<u64>,
+    /// Identifies that request, for a search of its payments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub atomic_id: Option<String>,
+    /// Present and true while it waits on `approval` because a token that submitted, approved or
+    /// released it was revoked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub suspended: bool,
     /// The name of the token that submitted it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created_by: Option<String>,

@@ -28,7 +28,7 @@ pub struct Problem {
     /// The response's `X-Request-Id`, which is also in the node's log. Absent in a bulk result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<Box<str>>,
-    /// With `id_conflict`, the id of the existing payment.
+    /// With `id_conflict`, the id of the existing payment. With `atomic_mismatch`, one that `ids` omits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payment_id: Option<Box<str>>,
 }
@@ -57,6 +57,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     RequestTimeout,
     IdConflict,
+    AtomicMismatch,
     NameConflict,
     NotCancellable,
     DepositRejected,
@@ -95,6 +96,7 @@ impl ErrorCode {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::IdConflict
+            | Self::AtomicMismatch
             | Self::NameConflict
             | Self::DepositRejected
             | Self::RefundExceeded

@@ -39,6 +39,8 @@ pub struct PaymentQuery {
     /// The exact amount in minor units. It has no index, so pages may be short.
     #[param(format = "uint64")]
     pub amount_minor: Option<u64>,
+    /// The `atomic_id` of a payment. It has no index, so pages may be short unless `status` is `queued`.
+    pub atomic_id: Option<String>,
     /// If true, a failure that no quorum has backed up yet is listed, instead of causing `not_ready`.
     /// The loss of the member's disks can undo such a failure.
     pub allow_unconfirmed: Option<bool>,

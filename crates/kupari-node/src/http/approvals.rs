@@ -1,42 +1,109 @@
 //! Approval of payments, and release of holds.
+//!
+//! Both apply to a whole atomic request, so the caller must name all of it: by its sum, or by all ids.
 
 use axum::Json;
 use axum::body::Body;
 use axum::response::IntoResponse;
-use kupari_client::api::{Acknowledgement, ApprovalRequest, ErrorCode, Payment};
-use kupari_protocol::api::{MAX_SUBMIT_PAYMENTS, Operation, Permission};
+use kupari_client::api::{
+    Acknowledgement, ActionQuery, ApprovalRequest, ErrorCode, Order, Payment, PaymentStatus,
+    Problem,
+};
+use kupari_protocol::api::{
+    MAX_LIST_LIMIT, MAX_SUBMIT_PAYMENTS, Operation, PaymentError, Permission, RequestError,
+    Response,
+};
 
-use super::ApiState;
-use super::account::call_for_acknowledgement;
+use super::account::expect_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::payments::{fetch_changeable_payment, fetch_payment};
+use super::search::{ROW_BYTES, fetch_page};
+use super::{Api, ApiState};
+use crate::reports::{Filter, Search, SearchCursor};
 
 /// Approve a payment
 ///
-/// Lets a payment with `waiting_on: approval` proceed, with the others of its atomic request. Returns
-/// it in any status. Requires the `approve` permission, and another token than the one that submitted it.
+/// Lets a payment with `waiting_on: approval` proceed, and returns it in any status. One of an atomic
+/// request proceeds with all others, and gets `atomic_mismatch` without their sum in `atomic_total_minor`.
+/// Requires the `approve` permission, and another token than the one that submitted it.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/approve", tag = "payments",
-    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
+    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001"), ActionQuery),
     responses((status = 200, description = "The payment.", body = Payment)),
 )]
 pub(super) async fn approve_payment(
     api: ApiState,
     caller: Caller,
-    _: Query<NoParameters>,
+    Query(query): Query<ActionQuery>,
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_permission(Permission::Approve)?;
-    caller.execute(&api, Operation::Approve { ids: vec![id.clone()] }).await?;
+    let payment = fetch_payment(&api, id.clone()).await?;
+    check_total(&payment, query)?;
+    let ids = match payment.private.atomic_id {
+        Some(atomic_id) => list_queued_ids(&api, atomic_id).await?,
+        None => vec![id.clone()],
+    };
+    execute_approval(&api, &caller, ids).await?;
     fetch_payment(&api, id).await.map(Json)
+}
+
+/// Fails unless `query` names all that an action on `payment` covers. That never changes.
+fn check_total(payment: &Payment, query: ActionQuery) -> Result<(), ApiError> {
+    let count = payment.private.atomic_count.unwrap_or(1);
+    let total = payment.private.atomic_total_minor.unwrap_or(payment.amount_minor);
+    let requirement = match query.atomic_total_minor {
+        None if count > 1 && !payment.status.is_final() => "is required".to_owned(),
+        Some(expected) if expected != total => format!("is {expected}"),
+        _ => return Ok(()),
+    };
+    let detail = format!(
+        "atomic_total_minor {requirement}, and this call would cover {count} payments with the sum \
+         {total}; nothing was changed"
+    );
+    Err(ApiError::new(ErrorCode::AtomicMismatch, "atomic_total_minor", detail))
+}
+
+/// Returns the ids of the queued payments of the atomic request `atomic_id`.
+async fn list_queued_ids(api: &Api, atomic_id: String) -> Result<Vec<String>, ApiError> {
+    let (status, atomic_id) = (Some(PaymentStatus::Queued), Some(atomic_id));
+    let (filter, limit) =
+        (Filter { status, atomic_id, ..Filter::default() }, MAX_LIST_LIMIT as usize);
+    let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
+    let (mut ids, mut next_cursor) = (Vec::new(), Some(SearchCursor::new(Order::Oldest)));
+    while let Some(cursor) = next_cursor {
+        let rows;
+        (rows, next_cursor) = fetch_page(api, Search::new(filter.clone(), cursor, limit)).await?;
+        ids.extend(rows.into_iter().filter_map(|row| Some(row.remittance?.into_owned().id)));
+    }
+    Ok(ids)
+}
+
+async fn execute_approval(
+    api: &Api,
+    caller: &Caller,
+    ids: Vec<String>,
+) -> Result<Response, ApiError> {
+    match caller.execute(api, Operation::Approve { ids }).await {
+        Err(RequestError::AtomicRow(index, PaymentError::IdConflict { id, .. })) => {
+            let detail = format!(
+                "nothing was approved, because ids[{index}] is part of an atomic request, whose \
+                 payment {id:?} is not in ids"
+            );
+            let ApiError(problem) = ApiError::new(ErrorCode::AtomicMismatch, "ids", detail);
+            Err(ApiError(Problem { payment_id: Some(id.into()), ..problem }))
+        }
+        result => Ok(result?),
+    }
 }
 
 /// Approve many payments
 ///
-/// Approves all of these payments that wait on `approval`, or none after an error. Requires the
+/// Approves all of these payments that wait on `approval`, or none after an error. With only a part
+/// of an atomic request, the call gets `atomic_mismatch`. Requires the
 /// `approve` permission, and another token than those that submitted them.
 #[utoipa::path(
     post, path = "/v1/approvals", tag = "payments", request_body = ApprovalRequest,
@@ -57,25 +124,27 @@ pub(super) async fn approve_payments(
         return Err(ApiError::new(ErrorCode::RequestTooLarge, "ids", detail));
     }
     caller.charge_rows(&api, ids.len())?;
-    call_for_acknowledgement(&api, &caller, Operation::Approve { ids }).await
+    expect_acknowledgement(execute_approval(&api, &caller, ids).await?)
 }
 
 /// Release a hold
 ///
-/// Pays a payment with `hold` from its reserved funds, with the others of its atomic request. Returns it
-/// in any status. Requires the `pay` permission, or `withdraw` for the payee `ledger`.
+/// Pays a payment with `hold` from its reserved funds, and returns it in any status. One of an atomic
+/// request is paid with all others, and gets `atomic_mismatch` without their sum in `atomic_total_minor`.
+/// Requires the `pay` permission, or `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/release", tag = "payments",
-    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
+    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001"), ActionQuery),
     responses((status = 200, description = "The payment.", body = Payment)),
 )]
 pub(super) async fn release_payment(
     api: ApiState,
     caller: Caller,
-    _: Query<NoParameters>,
+    Query(query): Query<ActionQuery>,
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
-    let id = fetch_changeable_payment(&api, &caller, id).await?.id;
-    caller.execute(&api, Operation::Release { id: id.clone() }).await?;
-    fetch_payment(&api, id).await.map(Json)
+    let payment = fetch_changeable_payment(&api, &caller, id).await?;
+    check_total(&payment, query)?;
+    caller.execute(&api, Operation::Release { id: payment.id.clone() }).await?;
+    fetch_payment(&api, payment.id).await.map(Json)
 }

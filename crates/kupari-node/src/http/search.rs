@@ -141,6 +141,7 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         waiting_on: query.waiting_on,
         id: query.id,
         amount: query.amount_minor,
+        atomic_id: query.atomic_id,
         texts: [query.reference, None, query.invoice, query.shipment, query.leg],
         text_parts: [query.reference_contains, query.memo_contains, query.invoice_contains]
             .map(|part| Some(fold_text(&part?))),

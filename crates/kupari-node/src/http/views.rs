@@ -70,6 +70,11 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         metadata: view.options.metadata.clone(),
         hold: controls.is_some_and(|controls| controls.is_hold),
         atomic_count: view.options.get_group().map(|group| group.payment_count),
+        atomic_total_minor: view.options.get_group().map(|group| group.total_amount),
+        atomic_id: view.options.get_group().map(|group| group.format_id()),
+        suspended: controls.is_some_and(|it| it.needs_approval)
+            && matches!(view.status, PaymentStatus::Queued { .. })
+            && find_actor(ActionKind::RequireApproval).is_some(),
         created_by: (!created_by.is_empty()).then(|| created_by.to_string()),
         approved_by: controls.filter(|it| !it.needs_approval).and(find_actor(ActionKind::Approve)),
         released_by: find_actor(ActionKind::Release),

@@ -1,9 +1,11 @@
 //! What tokens do to queued payments. An action on a payment of an atomic group applies to all of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use super::Actor;
-use crate::api::{AccessError, ActionKind, PaymentAction, PaymentControls, TokenName};
+use crate::api::{
+    AccessError, ActionKind, PaymentAction, PaymentControls, PaymentError, RequestError, TokenName,
+};
 use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, QueueIndex, Stage};
@@ -47,28 +49,37 @@ pub(crate) fn record_action(
 }
 
 /// Approves or releases those of the payments `ids` that wait for it, or none after an error.
+/// An approval must name every payment of each group. For a release, the node has checked the total.
 pub(crate) fn unblock_payments(
     step: &mut Step,
     batch_builder: &mut BatchBuilder,
     actor: &Actor,
     kind: ActionKind,
     ids: &[String],
-) -> Result<(), AccessError> {
+) -> Result<(), RequestError> {
     let is_waiting = |controls: &PaymentControls| match kind {
         ActionKind::Approve => controls.needs_approval,
         _ => controls.awaits_release(),
     };
     let (state, mut queue_indexes) = (step.state(), BTreeSet::new());
-    for queue_index in ids.iter().filter_map(|id| find_changeable(state, id)) {
-        let payment = &state.outbox().queue()[&queue_index];
-        let options = &payment.request.options;
+    let named_ids = HashSet::<&str>::from_iter(ids.iter().map(String::as_str));
+    for (id, row_index) in ids.iter().zip(0..) {
+        let Some(queue_index) = find_changeable(state, id) else { continue };
+        let options = &state.outbox().queue()[&queue_index].request.options;
         if queue_indexes.contains(&queue_index) || !options.test_controls(is_waiting) {
             continue;
         } else if kind == ActionKind::Approve && options.created_by == actor.name {
-            return Err(AccessError::OwnPayment(payment.id().to_owned()));
+            return Err(AccessError::OwnPayment(id.clone()).into());
         }
         check_authority(step, actor, queue_index)?;
-        queue_indexes.extend(state.outbox().list_group_indexes(queue_index));
+        for (queue_index, payment) in state.outbox().iter_group(queue_index) {
+            if kind == ActionKind::Approve && !named_ids.contains(payment.id()) {
+                let (id, field) = (payment.id().to_owned(), "atomic".to_owned());
+                let error = PaymentError::IdConflict { id, field };
+                return Err(RequestError::AtomicRow(row_index, error));
+            }
+            queue_indexes.insert(queue_index);
+        }
     }
     queue_indexes
         .iter()

@@ -115,8 +115,10 @@ pub enum Operation {
     /// Answered with [`Response::Done`](super::Response::Done) once no rollback can undo that.
     RevokeToken { name: TokenName, configured_hash: Option<TokenHash> },
     /// Approves all of these payments that wait for it, or none. Answered with [`Response::Done`](super::Response::Done).
+    /// If `ids` has only a part of an atomic group, [`RequestError::AtomicRow`](super::RequestError::AtomicRow)
+    /// has a [`PaymentError::IdConflict`] with an omitted id.
     Approve { ids: Vec<String> },
-    /// Ends the hold of a payment. Answered with [`Response::Done`](super::Response::Done).
+    /// Ends the hold of a payment and of its atomic group. Answered with [`Response::Done`](super::Response::Done).
     Release { id: String },
     /// Logs a deposit that the node is about to send. Answered with [`Response::Done`](super::Response::Done).
     LogDeposit { id: String, amount: u64 },

@@ -35,6 +35,13 @@ pub struct AtomicGroup {
     pub total_amount: u64,
 }
 
+impl AtomicGroup {
+    /// Returns the `atomic_id` that clients see.
+    pub fn format_id(&self) -> String {
+        format!("{:016x}", self.nonce)
+    }
+}
+
 /// What a token did to a queued payment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are self-describing")]

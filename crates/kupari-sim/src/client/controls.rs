@@ -136,14 +136,25 @@ impl Simulation {
         }
     }
 
-    pub(super) fn end_hold(&mut self, group: GroupId, index: usize, reason: HoldReason) {
-        let id = self.groups[group].client.payments[index].request.remittance.id.clone();
+    pub(super) fn end_hold(
+        &mut self,
+        group: GroupId,
+        index: usize,
+        reason: HoldReason,
+        atomic: Option<AtomicGroup>,
+    ) {
+        let payments = &self.groups[group].client.payments;
+        let get_id = |index: usize| payments[index].request.remittance.id.clone();
         let operation = match reason {
             HoldReason::Recovery | HoldReason::Confirmation => {
                 return self.confirm_payment(group, index);
             }
-            HoldReason::Approval => Operation::Approve { ids: vec![id] },
-            HoldReason::Release => Operation::Release { id },
+            HoldReason::Approval => {
+                let (offset, count) = atomic.map_or((0, 1), |it| (it.index, it.payment_count));
+                let indexes = (index - offset as usize..).take(count as usize);
+                Operation::Approve { ids: indexes.map(get_id).collect() }
+            }
+            HoldReason::Release => Operation::Release { id: get_id(index) },
         };
         self.send_request(group, 1, create_admin_request(operation), CallKind::Control);
     }

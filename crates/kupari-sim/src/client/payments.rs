@@ -279,7 +279,7 @@ impl Simulation {
             return Ok(());
         }
         if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(reason), .. } = view.status {
-            self.end_hold(group, index, reason);
+            self.end_hold(group, index, reason, view.options.get_group());
         }
         let earlier = self.get_binding_status(group, index);
         let payment = &mut self.groups[group].client.payments[index];

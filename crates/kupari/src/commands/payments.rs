@@ -75,6 +75,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.create_client()?;
     let mut query = PaymentQuery {
+        atomic_id: None,
         counterparty: args.counterparty,
         direction: args.direction,
         status: args.status,

@@ -26,6 +26,7 @@ pub struct Filter {
     pub waiting_on: Option<WaitingOn>,
     pub id: Option<String>,
     pub amount: Option<u64>,
+    pub atomic_id: Option<String>,
     /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
     pub texts: [Option<String>; 5],
     pub text_match: TextMatch,
@@ -46,6 +47,10 @@ impl Filter {
             && self.status.is_none_or(|status| status == row.get_public_status())
             && self.waiting_on.is_none_or(|cause| convert_waiting_on(row.status) == Some(cause))
             && self.amount.is_none_or(|amount| amount == row.amount)
+            && self.atomic_id.as_ref().is_none_or(|expected| {
+                let group = row.options.as_ref().and_then(|options| options.get_group());
+                group.is_some_and(|group| group.format_id() == *expected)
+            })
             && self.overlaps_times(TimeRange::new(row.time_ms))
             && self
                 .id

@@ -296,3 +296,39 @@ async fn check_reports_a_payment_above_the_limit_of_its_token() {
         assert_eq!(result.is_err().then(|| expect_problem(result).0), code);
     }
 }
+
+#[tokio::test]
+async fn approval_and_release_cover_no_more_than_their_caller_names() {
+    let cluster = Cluster::start(4).await;
+    let rules = create_rules("erp", &[Permission::Pay]);
+    let clerk = create_token(&cluster, NewToken { approval_above_minor: Some(0), ..rules }).await;
+    let admin = cluster.create_client(MEMBER);
+    let holds = [("small", 2, 1), ("large", 3, 900)].map(|(id, payee, amount)| NewPayment {
+        hold: true,
+        ..cluster.create_payment(id, payee, amount)
+    });
+    clerk.call(|node| node.submit_atomically(&holds, Duration::ZERO)).await.unwrap();
+    let part = ["small".to_owned()];
+    for (code, _) in [
+        expect_problem(admin.call(|node| node.approve_payment("small")).await),
+        expect_problem(admin.call(|node| node.approve_atomic_request("small", 1)).await),
+        expect_problem(admin.call(|node| node.approve_payments(&part)).await),
+        expect_problem(admin.call(|node| node.release_payment("small")).await),
+        expect_problem(admin.call(|node| node.release_atomic_request("small", 1)).await),
+    ] {
+        assert_eq!(code, ErrorCode::AtomicMismatch);
+    }
+    for command in ["approve", "approve --yes", "approve --control-total 0.01", "release"] {
+        let command = format!("{command} --id small");
+        let error = expect_failure(cluster.run_as_member(MEMBER, &command).await);
+        assert!(error.contains("9.00 EUR to member-3, id \"large\""), "{error}");
+        assert!(error.contains("2 payments, total 9.01 EUR"), "{error}");
+    }
+    let large = admin.call(|node| node.get_payment("large")).await.unwrap();
+    assert_eq!((large.waiting_on, large.private.released_by), (Some(WaitingOn::Approval), None));
+    for command in ["approve", "release"] {
+        let command = format!("{command} --id small --control-total 9.01");
+        expect_success(cluster.run_as_member(MEMBER, &command).await);
+    }
+    assert!(submit_payment(&clerk, &holds[1], LONG_WAIT).await.status.is_saved());
+}
