@@ -7,8 +7,12 @@ import os
 import subprocess
 import time
 
-from support.cluster import require_value, wait_until
-from support.prelude import PAID_STATUSES
+# The scenarios get these names through `from access_steps import *`.
+# ruff: noqa: F401
+from support.cluster import format_time, require_value, wait_until
+from support.devnet import set_clock_offset
+from support.prelude import DEPOSIT, IS_CONTROL, PAID_STATUSES, create_cluster, run_reproduction, start_with_faketime
+from support.steps import create_backup, restore_member, restore_node, submit_saved_payment
 
 Response = collections.namedtuple("Response", "status body")
 
