@@ -101,7 +101,8 @@ impl ReleasedHeaders {
     pub fn push_headers(&mut self, member_count: usize, headers: &[SignedHeader]) {
         for signed in headers {
             let entries = self.headers.entry(signed.header.payer).or_default();
-            if entries.len() == get_payer_capacity(member_count, signed.header.payer) {
+            // An admission lowers the capacity.
+            while entries.len() >= get_payer_capacity(member_count, signed.header.payer) {
                 entries.pop_front();
             }
             entries.push_back((self.next_serial, signed.clone()));

@@ -4,7 +4,7 @@ use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::is_successor;
-use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
+use crate::message::{FailureLog, FailurePosition, MAX_FAILURE_CAPACITY, PaymentsMessage};
 use crate::payments::failure_backup::FailureBackup;
 use crate::payments::record::PaymentsRecord;
 use crate::state::MemberState;
@@ -24,10 +24,10 @@ pub(crate) fn store_suffix(
 ) -> Result<usize, InvalidData> {
     let state = step.state();
     let (stored, capacity) = (state.get_failure_log(owner), state.get_failure_capacity());
-    if !suffix.is_valid(capacity) {
-        return Err(InvalidData("too many failed ids"));
+    if !suffix.is_valid() {
+        return Err(InvalidData("failed ids exceed their count"));
     }
-    let copy = is_ahead(stored, suffix.end).then(|| stored.clone());
+    let copy = is_ahead(stored, suffix.end).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
     let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix) + get_encoded_size(&copy);
     if stored.can_apply_suffix(&suffix, capacity) {
         let record = PaymentsRecord::StoreFailedIds(owner, suffix);
@@ -62,7 +62,7 @@ pub(crate) fn find_copy_for_recovery(
 ) -> Option<FailureLog> {
     let stored = step.state().get_failure_log(owner);
     let may_diverge = stored.end != end && is_successor(&step.membership, step.member, owner);
-    (may_diverge || is_ahead(stored, end)).then(|| stored.clone())
+    (may_diverge || is_ahead(stored, end)).then(|| stored.select_latest(MAX_FAILURE_CAPACITY))
 }
 
 /// Returns whether `stored` cannot be a prefix of a log that ends at `end`.

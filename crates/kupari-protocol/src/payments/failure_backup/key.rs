@@ -8,7 +8,7 @@ use kupari_types::{Digest, Domain};
 
 use crate::api::Failure;
 use crate::history::{HistoryBody, HistoryEntry};
-use crate::message::{FailedId, FailureLog};
+use crate::message::{FailedId, FailureLog, iter_failure_capacities};
 use crate::state::MemberState;
 
 /// Every failure, in the order of their encodings.
@@ -83,6 +83,14 @@ impl FailureKey {
     /// `u32::MAX` is the length of no id, so no tag is the hash of one.
     pub(super) fn compute_tag(&self, log: &FailureLog) -> Digest {
         Digest::compute(Domain::MemberSecret, &(self.0, u32::MAX, log.end, &log.ids))
+    }
+
+    /// Returns the latest entries of `copy` that its tag covers, unless the tag is invalid. A backup replica
+    /// may retain earlier ones, from before the capacity fell to `capacity` or to any other value.
+    pub(super) fn verify_copy(&self, copy: &FailureLog, capacity: usize) -> Option<FailureLog> {
+        let capacities = [capacity].into_iter().chain(iter_failure_capacities());
+        let lengths = [copy.ids.len()].into_iter().chain(capacities.filter(|&it| it < copy.ids.len()));
+        lengths.map(|length| copy.select_latest(length)).find(|log| self.compute_tag(log) == copy.tag)
     }
 }
 

@@ -4,7 +4,7 @@ use kupari_types::testing::{TestNetwork, iter_mutations};
 use super::*;
 use crate::Effect;
 use crate::api::{Failure, HoldReason, PaymentRequest};
-use crate::message::{PaymentsMessage, PeerMessage};
+use crate::message::{FailedId, MAX_FAILURE_CAPACITY, PaymentsMessage, PeerMessage, compute_failure_capacity};
 use crate::payments::record::PaymentsRecord;
 
 const OWNER: AccountId = AccountId(0);
@@ -127,5 +127,47 @@ fn forgotten_failure_is_either_recovered_or_holds_payments_until_reconciled() {
         restored.record(PaymentsRecord::ReconcilePayee(OWNER));
         recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
         assert_eq!(restored.state().get_holds().find_reason(0, &request), None);
+    }
+}
+
+/// Returns what an owner sends of its `log` in a network of `member_count`, to a copy that ends at `copy_end`.
+fn create_suffix_for(member_count: usize, log: &FailureLog, copy_end: FailurePosition) -> FailureLog {
+    let mut step = create_step(&TestNetwork::new(member_count, 0));
+    let (failure_backup, owner_key) = (&mut create_backup(&step), FailureKey(Digest::default()));
+    step.working.failure_key = owner_key;
+    create_suffix(&mut step, failure_backup, log, Some(copy_end))
+}
+
+fn create_long_log(count: u64) -> FailureLog {
+    let mut log = FailureLog::default();
+    (0..count).for_each(|fingerprint| log.push(FailedId { fingerprint }, MAX_FAILURE_CAPACITY));
+    log
+}
+
+#[test]
+fn log_from_before_an_admission_is_stored_by_a_new_member() {
+    let (log, owner) = (create_long_log(33_000), AccountId(1));
+    let mut step = Step::from_test_network(&TestNetwork::new(34, 0));
+    let failure_backup = &mut create_backup(&step);
+    // An owner that has missed the admission sends too much, which is no fault.
+    for (member_count, expected_end) in [(33, FailurePosition::default()), (34, log.end)] {
+        let suffix = create_suffix_for(member_count, &log, FailurePosition::default());
+        store_suffix(&mut step, failure_backup, owner, suffix, true).unwrap();
+        assert_eq!(step.state().get_failure_log(owner).end, expected_end);
+    }
+}
+
+#[test]
+fn copy_from_before_an_admission_is_recovered() {
+    let (log, capacity) = (create_long_log(33_001), compute_failure_capacity(34));
+    for owner_member_count in [32, 33, 34] {
+        let mut copy = create_suffix_for(32, &create_long_log(33_000), FailurePosition::default());
+        copy.apply_suffix(&create_suffix_for(owner_member_count, &log, copy.end), capacity);
+        assert_eq!(copy.ids.len(), MAX_FAILURE_CAPACITY + 1);
+        let mut restored = create_step(&TestNetwork::new(34, 0));
+        restored.working.failure_key = FailureKey(Digest::default());
+        let failure_backup = &mut create_backup(&restored);
+        recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
+        assert_eq!(restored.state().get_failure_log(OWNER).end, log.end);
     }
 }

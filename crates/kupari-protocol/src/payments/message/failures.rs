@@ -8,9 +8,16 @@ use kupari_types::Digest;
 /// The largest [`compute_failure_capacity`].
 pub(crate) const MAX_FAILURE_CAPACITY: usize = 32_768;
 
-/// Returns the number of ids that a [`FailureLog`] retains. The logs of 256 members fit in 8 MiB.
+/// Returns the number of ids that an owner copies to other members. The logs of 256 members fit in 8 MiB.
+///
+/// An admission lowers it, and members learn of that at different times. So a log or a copy may be longer.
 pub(crate) fn compute_failure_capacity(member_count: usize) -> usize {
     ((1 << 20) / member_count).clamp(4_096, MAX_FAILURE_CAPACITY)
+}
+
+/// Iterates over every value of [`compute_failure_capacity`].
+pub(crate) fn iter_failure_capacities() -> impl Iterator<Item = usize> {
+    (32..=256).map(compute_failure_capacity)
 }
 
 /// A payment that will never be paid, in a form that only its payer can recognize.
@@ -38,7 +45,7 @@ pub struct FailureLog {
     pub end: FailurePosition,
     /// Oldest first.
     pub ids: VecDeque<FailedId>,
-    /// In a copy for another member, the owner's keyed hash of `end` and of all ids that it retains.
+    /// In a copy for another member, the owner's keyed hash of `end` and of the latest ids, up to its capacity.
     pub tag: Digest,
 }
 
@@ -49,10 +56,15 @@ impl FailedId {
 }
 
 impl FailureLog {
-    /// Returns whether the log has at most the entries that its owner retains. The methods below
-    /// require that.
-    pub(crate) fn is_valid(&self, capacity: usize) -> bool {
-        self.ids.len() as u64 <= self.end.count.min(capacity as u64)
+    /// Returns whether `ids` is no longer than the whole sequence. The methods below require that.
+    pub(crate) fn is_valid(&self) -> bool {
+        self.ids.len() as u64 <= self.end.count
+    }
+
+    /// Returns a log with only the latest `max_length` entries.
+    pub(crate) fn select_latest(&self, max_length: usize) -> Self {
+        let ids = self.ids.range(self.ids.len().saturating_sub(max_length)..).copied().collect();
+        Self { ids, ..*self }
     }
 
     /// Returns whether the log has all entries that its owner retains.
@@ -96,6 +108,7 @@ impl FailureLog {
     /// Returns whether `suffix` is later than this copy, and either continues or replaces it.
     pub(crate) fn can_apply_suffix(&self, suffix: &Self, capacity: usize) -> bool {
         suffix.end.count > self.end.count
+            && suffix.ids.len() <= capacity
             && (suffix.is_complete(capacity) || suffix.contains(self.end))
     }
 
