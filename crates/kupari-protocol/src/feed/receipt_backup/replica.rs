@@ -46,11 +46,14 @@ pub(crate) struct BackupReplica {
 
 impl BackupReplica {
     pub fn store_item(&mut self, step: &mut Step, payer: AccountId, item: Bytes) {
-        if self.try_charge(step, payer, false, item.len()) {
+        if is_successor(&step.membership, step.member, payer)
+            && self.try_charge(step, payer, false, item.len())
+        {
             step.record_lazily(FeedRecord::AppendReceiptBackup(payer, item));
         }
     }
 
+    /// Answers any `payer`, because an admission may have displaced this member from its successors.
     pub fn answer_query(&mut self, step: &mut Step, payer: AccountId) {
         let items = step.state().receipt_backups().get(&payer).cloned().unwrap_or_default();
         if self.try_charge(step, payer, true, sum_item_bytes(&items)) {
@@ -65,14 +68,12 @@ impl BackupReplica {
         is_query: bool,
         byte_count: usize,
     ) -> bool {
-        is_successor(&step.membership, step.member, payer) && {
-            let limiter = self.limiters.entry((payer, is_query)).or_default();
-            let has_allowance = limiter.has_allowance(step.now_ms());
-            if has_allowance {
-                limiter.charge_bytes(step.now_ms(), byte_count);
-            }
-            has_allowance
+        let limiter = self.limiters.entry((payer, is_query)).or_default();
+        let has_allowance = limiter.has_allowance(step.now_ms());
+        if has_allowance {
+            limiter.charge_bytes(step.now_ms(), byte_count);
         }
+        has_allowance
     }
 }
 

@@ -89,8 +89,11 @@ impl FailureKey {
     /// may retain earlier ones, from before the capacity fell to `capacity` or to any other value.
     pub(super) fn verify_copy(&self, copy: &FailureLog, capacity: usize) -> Option<FailureLog> {
         let capacities = [capacity].into_iter().chain(iter_failure_capacities());
-        let lengths = [copy.ids.len()].into_iter().chain(capacities.filter(|&it| it < copy.ids.len()));
-        lengths.map(|length| copy.select_latest(length)).find(|log| self.compute_tag(log) == copy.tag)
+        let lengths =
+            [copy.ids.len()].into_iter().chain(capacities.filter(|&it| it < copy.ids.len()));
+        lengths
+            .map(|length| copy.select_latest(length))
+            .find(|log| self.compute_tag(log) == copy.tag)
     }
 }
 

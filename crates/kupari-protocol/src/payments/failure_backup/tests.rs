@@ -4,7 +4,9 @@ use kupari_types::testing::{TestNetwork, iter_mutations};
 use super::*;
 use crate::Effect;
 use crate::api::{Failure, HoldReason, PaymentRequest};
-use crate::message::{FailedId, MAX_FAILURE_CAPACITY, PaymentsMessage, PeerMessage, compute_failure_capacity};
+use crate::message::{
+    FailedId, MAX_FAILURE_CAPACITY, PaymentsMessage, PeerMessage, compute_failure_capacity,
+};
 use crate::payments::record::PaymentsRecord;
 
 const OWNER: AccountId = AccountId(0);
@@ -131,7 +133,11 @@ fn forgotten_failure_is_either_recovered_or_holds_payments_until_reconciled() {
 }
 
 /// Returns what an owner sends of its `log` in a network of `member_count`, to a copy that ends at `copy_end`.
-fn create_suffix_for(member_count: usize, log: &FailureLog, copy_end: FailurePosition) -> FailureLog {
+fn create_suffix_for(
+    member_count: usize,
+    log: &FailureLog,
+    copy_end: FailurePosition,
+) -> FailureLog {
     let mut step = create_step(&TestNetwork::new(member_count, 0));
     let (failure_backup, owner_key) = (&mut create_backup(&step), FailureKey(Digest::default()));
     step.working.failure_key = owner_key;

@@ -368,3 +368,27 @@ fn payee_keeps_the_ids_of_a_sealed_window_that_only_its_payer_has_locked() -> Ou
     }
     Ok(())
 }
+
+#[test]
+fn payer_completes_backed_up_receipts_with_the_certificate_of_a_descendant() -> Outcome {
+    let mut config = create_window_config(10);
+    (config.tuning.receipt_backup_count, config.tuning.recent_bytes) = (3, 0);
+    let mut simulation = start_network(config)?;
+    simulation.crash_member(PAYEE);
+    simulation.run_for(5_000)?;
+    let batches = simulation.fill_window(&[PAYEE, AccountId(3), PAYEE, AccountId(3)], 4)?;
+    simulation.run_for(1_000)?;
+    simulation.crash_member(PAYER);
+    let endorsers = list_members(3..10);
+    let last_bundle = simulation.lock_batches(&batches, &endorsers)?;
+    simulation.reveal_certificate(&last_bundle, &endorsers)?;
+    simulation.network.filter = None;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.wait_for("the backed-up ids", |simulation| {
+        let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref().unwrap();
+        let state = process.node.get_committed_state();
+        state.cut().get_totals(PAYER).get(PAYEE) > 0 && !state.has_forgotten_ids()
+    })?;
+    simulation.start_member(PAYEE)?;
+    simulation.finish_with_details()
+}
