@@ -27,7 +27,20 @@ impl Simulation {
         }
         match key_use {
             KeyUse::Sign(message) => {
-                let header = self.find_signed_header(host, &message).ok_or_else(|| {
+                let header = self.find_signed_header(host, &message);
+                // After a loss of its disks, a payer signs a certified header again for its receipt.
+                let certified_index = self.checker.chains.cut().get_index(member);
+                let is_repeated = |earlier: &Header| {
+                    earlier.index <= certified_index
+                        && Header::get_signed_message(&self.membership, &earlier.compute_digest())
+                            == message
+                };
+                if header.is_none()
+                    && self.checker.signed_headers[member.index()].iter().any(is_repeated)
+                {
+                    return Ok(());
+                }
+                let header = header.ok_or_else(|| {
                     violation!(Durability, "member {member} signed a header that is on no disk")
                 })?;
                 tracing::info!(?header, "signed");
