@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A firm that joins bans an honest member whose log of failed ids is full, and that member's cancellations then fail.
 
 The log's capacity depends on the number of accounts, and falls with each admission from 32 to 256 accounts.
@@ -10,6 +10,7 @@ import socket
 
 from access_steps import *
 from admission_steps import Admissions, expire_payments
+from support.prelude import IS_CONTROL, create_cluster, run_reproduction
 
 # The founders, the ledger's payee and these firms make 32 accounts.
 IDLE_FIRM_COUNT = 26 if IS_CONTROL else 27

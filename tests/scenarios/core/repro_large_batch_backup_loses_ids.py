@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The ids and texts of saved payments are lost, although they fit the backup at the payer's successors.
 
 The payee is offline, and the payer pays it 4,200 times in one bulk request, which is about 100 KB of ids. The payer

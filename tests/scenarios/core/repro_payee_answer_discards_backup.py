@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The ids of saved payments are lost for good if their payee answers before the members that hold their backup.
 
 The payee is offline while it is paid. The payer loses its disk and stays down for a minute, in which the payee returns

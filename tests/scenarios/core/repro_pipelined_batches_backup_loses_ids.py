@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The ids and texts of saved payments are lost, although the payer's successors hold them.
 
 The payee is offline. The payer has several batches in flight when its machine fails, the network certifies them, and

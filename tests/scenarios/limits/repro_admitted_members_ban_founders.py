@@ -1,5 +1,5 @@
-# open:
-# open: --one-newcomer
+# fixed:
+# fixed: --one-newcomer
 """Firms that join ignore every honest member whose log of failed ids was full before their admission.
 
 That log holds min(32768, 2^20 / account_count) entries, so each admission beyond 32 accounts lowers its capacity.

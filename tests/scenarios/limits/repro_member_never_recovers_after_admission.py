@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """After an admission, a member with a full log of failed ids can never recover from the loss of its disk.
 
 The admission lowers the capacity of that log. An id that fails before the admission, and is copied after it, evicts

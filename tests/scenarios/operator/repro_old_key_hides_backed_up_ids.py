@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A payer that loses its disks must get back the ids that it paid to an offline payee, whatever keys it had before.
 
 The payer replaces its node key five times, or with --control four times. Under its second key, it pays an offline
