@@ -1,3 +1,4 @@
+# ruff: noqa: F401
 """Helpers that the scripts in this directory share."""
 
 import os
@@ -7,7 +8,7 @@ import time
 import traceback
 
 IS_CONTROL = "--control" in sys.argv
-from support.cluster import Cluster, SetupError, require_value, wait_until
+from support.cluster import Cluster, SetupError, format_time, require_value, wait_until
 
 START_TIME = time.time()
 
