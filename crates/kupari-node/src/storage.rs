@@ -58,7 +58,7 @@ use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use relocation::confirm_move;
 pub use restore_marker::RestoreMarker;
-pub use verification::{BackupSummary, check_directory_owner, verify_directory};
+pub use verification::{BackupSummary, check_directory_owner, verify_directory, verify_records};
 pub use witness_file::{read_witness_table, write_witness_table};
 
 /// The node that a data directory belongs to.

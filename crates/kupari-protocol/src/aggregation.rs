@@ -13,6 +13,7 @@ pub(crate) mod ranking;
 pub(crate) mod relay;
 pub(crate) mod shares;
 pub(crate) mod topology;
+pub(crate) mod well_formed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::chain_tip::ChainSummary;
 use crate::crypto::Signature;
-use crate::{Digest, Header, Membership, PaymentList, SignedHeader, Totals};
+use crate::{
+    AccountId, Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS,
+    MAX_SKIPPED_SEQUENCES, Membership, PaymentList, Row, SignedHeader, Totals, legacy,
+};
 
 /// A signed header with its payments. Nothing about it is known to be valid until it passes
 /// [`Batch::verify_signatures`] and [`Cut::check_extension`](crate::Cut::check_extension).
@@ -93,6 +96,36 @@ impl Batch {
     /// Returns the approximate encoded size, for size limits.
     pub fn estimate_size(&self) -> usize {
         size_of::<Header>() + size_of::<Signature>() + self.payments.byte_count()
+    }
+
+    /// Returns whether the batch passes the checks that need no parent: its payments are of the kind and the number
+    /// that its header states, and within the limits. Such a batch is equal to the decoding of its encoding.
+    pub fn is_well_formed(&self) -> bool {
+        let (header, payments) = (self.header(), &self.payments);
+        let (count, row_count) = (header.sequence_count, payments.iter().len());
+        let is_valid_row = |row: Row| {
+            ![header.payer, AccountId::ISSUER].contains(&row.payee)
+                && (1..=row.amount).contains(&row.payment_count.into())
+        };
+        match (&header.body, header.is_legacy()) {
+            (HeaderBody::Rows { .. }, false) => {
+                payments.as_legacy().is_none()
+                    && row_count <= MAX_BATCH_ROWS
+                    && count as usize <= MAX_BATCH_PAYMENTS
+                    && count == payments.count_payments()
+                    && payments.iter().all(is_valid_row)
+            }
+            (HeaderBody::Payments { .. }, true) => {
+                (1..=legacy::MAX_BATCH_PAYMENTS).contains(&(count as usize))
+                    && payments.as_legacy().is_some_and(|list| list.is_complete(count as usize))
+            }
+            (HeaderBody::Skip { .. }, false) => row_count == 0 && count <= MAX_SKIPPED_SEQUENCES,
+            (HeaderBody::Skip { .. }, true) => {
+                row_count == 0 && count <= legacy::MAX_SKIPPED_SEQUENCES
+            }
+            (HeaderBody::Empty, _) => row_count == 0 && count == 0,
+            _ => false,
+        }
     }
 
     /// Returns whether no payment goes to the payer. One with a header of version 1 may, and can be locked.

@@ -12,8 +12,7 @@ use crate::header::get_first_index;
 use crate::legacy::{self, RemittanceLayout};
 use crate::{
     AccountId, AncestorPeaks, Batch, BatchError, Commitments, CutEntry, Digest, Generation, Head,
-    Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Row, Totals,
-    get_generation,
+    Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_BATCH_ROWS, PaymentList, Totals, get_generation,
 };
 
 /// The most headers that an endorser locks above a payer's certified head.
@@ -251,7 +250,7 @@ impl<'a> ChainTip<'a> {
     pub fn check_extension(&self, batch: &'a Batch) -> Result<Self, BatchError> {
         self.check_position(batch.header())?;
         self.check_session(batch.header())?;
-        self.check_payments(batch.header(), batch.payments())?;
+        self.check_payments(batch)?;
         let summary = self.find_summary(batch)?;
         Ok(self.with_last_batch(batch, summary))
     }
@@ -280,33 +279,11 @@ impl<'a> ChainTip<'a> {
         has_session.then_some(()).ok_or(BatchError::InvalidSession)
     }
 
-    fn check_payments(&self, header: &Header, payments: &PaymentList) -> Result<(), BatchError> {
-        let (count, row_count) = (header.sequence_count, payments.iter().len());
-        let is_valid_row = |row: Row| {
-            ![self.payer, AccountId::ISSUER].contains(&row.payee)
-                && (1..=row.amount).contains(&row.payment_count.into())
-        };
-        let is_valid = match (&header.body, header.is_legacy()) {
-            (HeaderBody::Rows { .. }, false) => {
-                payments.as_legacy().is_none()
-                    && row_count <= MAX_BATCH_ROWS
-                    && count as usize <= MAX_BATCH_PAYMENTS
-                    && count == payments.count_payments()
-                    && payments.iter().all(is_valid_row)
-            }
-            (HeaderBody::Payments { .. }, true) => {
-                let dense_count = self.totals().dense_count();
-                (1..=legacy::MAX_BATCH_PAYMENTS).contains(&(count as usize))
-                    && payments.as_legacy().is_some_and(|list| list.is_complete(count as usize))
-                    && payments.iter().all(|row| Some(row.payee.0) < dense_count)
-            }
-            (HeaderBody::Skip { .. }, false) => row_count == 0 && count <= MAX_SKIPPED_SEQUENCES,
-            (HeaderBody::Skip { .. }, true) => {
-                row_count == 0 && count <= legacy::MAX_SKIPPED_SEQUENCES
-            }
-            (HeaderBody::Empty, _) => row_count == 0 && count == 0,
-            _ => false,
-        };
+    fn check_payments(&self, batch: &Batch) -> Result<(), BatchError> {
+        let (payments, dense_count) = (batch.payments(), self.totals().dense_count());
+        let is_valid = batch.is_well_formed()
+            && (payments.as_legacy().is_none()
+                || payments.iter().all(|row| Some(row.payee.0) < dense_count));
         is_valid.then_some(()).ok_or(BatchError::InvalidPayments)?;
         self.check_payees(payments)
     }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::stored::StoredBatch;
 use crate::chain_tip::Roots;
 use crate::crypto::Signature;
-use crate::encoding::{decode_varint, encode_varint};
+use crate::encoding::{create_decode_error, decode_varint, encode_varint};
 use crate::legacy::CompactLegacyBatch;
 use crate::{
     AccountId, Batch, ChainTip, Cut, Digest, Header, HeaderBody, PaymentList, SignedHeader,
@@ -42,9 +42,21 @@ struct Choices {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum CompactBody {
-    Rows { details_root: Digest, payments: PaymentList },
-    Skip { nonce: [u8; 16], sequence_count: u32 },
+    Rows {
+        details_root: Digest,
+        #[borsh(deserialize_with = "read_rows")]
+        payments: PaymentList,
+    },
+    Skip {
+        nonce: [u8; 16],
+        sequence_count: u32,
+    },
     Empty,
+}
+
+fn read_rows(reader: &mut impl Read) -> io::Result<PaymentList> {
+    let rows = Some(PaymentList::deserialize_reader(reader)?).filter(|it| it.as_legacy().is_none());
+    rows.ok_or_else(|| create_decode_error("batch of format 3 has the payments of format 1 or 2"))
 }
 
 impl CompactBatch {

@@ -213,6 +213,18 @@ impl DetailsProof {
         }
     }
 
+    /// Iterates over the fewest subtrees of a verified proof that have its payments after the first `skipped_count`,
+    /// which is at least 1.
+    pub(crate) fn split_suffix(&self, skipped_count: u64) -> impl Iterator<Item = Self> {
+        let get_width = |offset: u64| 1 << offset.trailing_zeros();
+        let offsets =
+            std::iter::successors(Some(skipped_count), move |&it| it.checked_add(get_width(it)));
+        offsets.take_while(|&offset| offset < self.payments.len() as u64).flat_map(move |offset| {
+            let first_index = self.first_index + offset as u32;
+            self.split(get_width(offset) as usize, |index| index == first_index)
+        })
+    }
+
     /// Splits a verified proof into proofs of `part_length` payments, which is a power of two, and
     /// returns those whose `first_index` satisfies `is_selected`. A part of length 1 hides the seed.
     pub(crate) fn split(&self, part_length: usize, is_selected: impl Fn(u32) -> bool) -> Vec<Self> {

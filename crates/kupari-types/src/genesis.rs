@@ -158,7 +158,7 @@ impl Genesis {
     /// of version 1 headers has no other layout.
     pub fn allows_header_format(&self, header: &Header) -> bool {
         let is_sorted = header.get_remittance_layout() == Some(RemittanceLayout::Sorted);
-        self.is_legacy() || !(is_sorted || header.is_version_1())
+        header.is_well_formed() && (self.is_legacy() || !(is_sorted || header.is_version_1()))
     }
 
     /// Sets and returns `issuer_signature`, by which `issuer` states that it holds the funds for every

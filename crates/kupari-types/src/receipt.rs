@@ -250,6 +250,24 @@ impl Receipt {
         details.split_into_blocks().into_iter().map(|block| self.with_details(block)).collect()
     }
 
+    /// Returns receipts for the payments of a verified receipt from `first_sequence` on, in order. One without
+    /// the details of format 3 cannot be split, and is returned whole.
+    pub fn skip_payments(self, first_sequence: u64) -> Vec<Self> {
+        if self.get_details().is_none() || self.get_sequences().start >= first_sequence {
+            return vec![self];
+        }
+        let skip_in_block = |block: Self| {
+            let skipped_count = first_sequence.saturating_sub(block.get_sequences().start);
+            match block.get_details().filter(|_| skipped_count > 0) {
+                Some(details) => Vec::from_iter(
+                    details.split_suffix(skipped_count).map(|part| block.with_details(part)),
+                ),
+                None => vec![block],
+            }
+        };
+        self.split_into_blocks().into_iter().flat_map(skip_in_block).collect()
+    }
+
     /// Returns a receipt for each payment of a verified receipt whose sequence number satisfies
     /// `is_selected`. It reveals no other payment's id or text, unless its format is 1 or 2: such a
     /// receipt cannot be split, and is returned whole.

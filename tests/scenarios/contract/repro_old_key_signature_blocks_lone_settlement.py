@@ -1,4 +1,3 @@
-# open:
 """One honest member must be able to settle alone.
 
 Member 4 of 6 is cut off from the ledger and from the other honest members. Meanwhile dishonest member 5 replaces its node key, and

@@ -1,5 +1,5 @@
-# open:
-# open: --without-closing
+# fixed:
+# fixed: --without-closing
 """A payment whose receipt verifies, and which the payee's node has accepted, must settle.
 
 Dishonest member 3 of 4 pipelines two batches. The first pays member 0. The payee gets a receipt that proves the first

@@ -1,4 +1,3 @@
-# open:
 """An imported receipt stops the payee's feed for 60 s, and turns the other payments of its batch into a missing range.
 
 The payee was offline for a batch that pays it three times. While the payer is briefly down, a client imports the

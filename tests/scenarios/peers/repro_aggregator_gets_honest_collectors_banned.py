@@ -1,4 +1,3 @@
-# open:
 """No member may make an honest member ban another honest one.
 
 Dishonest member 5 of 6 acts as the aggregator of its own skips, and names one honest member as the collector. The victim, member 0,
@@ -11,6 +10,8 @@ The collector forms the certificate, and sends it to the victim. Member 5 repeat
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
+from support.prelude import PAID_STATUSES, submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, VICTIM, TIMEOUT_SECONDS = 6, 5, 0, 30
 COLLECTORS_TAG, COLLECTED_CERTIFICATE_TAG, SKIP_TAG = 52, 53, b"\x01"

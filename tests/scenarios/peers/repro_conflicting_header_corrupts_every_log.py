@@ -1,4 +1,3 @@
-# open:
 """No message of one member may stop the other members' nodes, or make their data unreadable.
 
 Dishonest member 3 of 4 opens its chain in header format 2, and has every honest member lock an empty header. It then announces a
@@ -13,6 +12,8 @@ import os
 import sys
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
+from support.prelude import PAID_STATUSES, submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, TIMEOUT_SECONDS = 4, 3, 25
 SKIP_TAG, EMPTY_BODY, ROWS_BODY, COMPACT_NO_PAYMENTS_TAG = b"\x01", b"\x02", b"\x05" + bytes(68), b"\x03"

@@ -1,4 +1,3 @@
-# open:
 """From the block of a freeze, no member may use the old node key.
 
 A thief has the node key of member 5 of 7, and a link to dishonest member 6. The owner freezes the key, and every honest member closes
@@ -12,6 +11,8 @@ import json
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
+from support.prelude import PAID_STATUSES
 
 MEMBER_COUNT, PAYER, FROZEN, PAYMENT_COUNT, BLOCK_COUNT = 7, 0, 5, 10, 10
 

@@ -1,4 +1,3 @@
-# open:
 """No message of one member may abort another member's node.
 
 Dishonest member 3 of 4 announces a bundle, and sends it as one shard. Its one unsigned batch has format 3, but a payment list of
@@ -11,6 +10,8 @@ Each honest process that exits is started again, as a supervisor would.
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, run_reproduction
+from support.prelude import submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, ROUND_COUNT, ROW_COUNT = 4, 3, 20, 200
 COMPACT_FORMAT_3_MARKER, COMPACT_ROWS_TAG = b"\xff\xff", b"\x00"

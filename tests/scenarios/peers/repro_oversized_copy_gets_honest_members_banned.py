@@ -1,4 +1,3 @@
-# open:
 """No member may make an honest member ban another honest one.
 
 Dishonest member 3 of 4 sends members 1 and 2 a bundle as one shard. Its unsigned batches have rows of 18 bytes, so its estimated
@@ -11,6 +10,8 @@ fetches the bundle from the others. Member 3 does that four times, and disconnec
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
+from support.prelude import PAID_STATUSES, submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, VICTIM, ROUND_COUNT, TIMEOUT_SECONDS = 4, 3, 0, 4, 30
 BATCH_COUNT, ROW_COUNT, PAYEE_STRIDE, FIRST_LIGHT_ID, MAX_U32 = 63, 4_096, 2**19 + 1, 2**16, 2**32 - 1

@@ -1,4 +1,3 @@
-# open:
 """No member may make an honest member ban another honest one.
 
 Dishonest member 3 of 4 acts as the aggregator of its own skip. It names member 0 as the collector of members 0 and 3, and members 1
@@ -11,6 +10,8 @@ the share, member 3 displaces that collection with 16 others. It repeats that up
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
+from support.prelude import PAID_STATUSES, submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, COLLECTOR, ROUND_COUNT, MAX_COLLECTION_COUNT, TIMEOUT_SECONDS = 4, 3, 0, 40, 16, 30
 COLLECTORS_TAG, SKIP_TAG, UNKNOWN_EPOCH = 52, b"\x01", 1_000

@@ -1,4 +1,3 @@
-# open:
 """No message of one member may abort another member's node.
 
 Dishonest member 3 of 4 announces a bundle, sends a copy of it, and asks for its shards. The bundle has one unsigned batch of
@@ -11,6 +10,8 @@ Each honest process that exits is started again, as a supervisor would.
 import os
 
 from peer_messages import *
+from support.coalition import IS_CONTROL, print_log, run_reproduction
+from support.prelude import submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, ROUND_COUNT = 4, 3, 20
 INDEXED_PAYMENTS_BODY = b"\x04" + bytes(64)

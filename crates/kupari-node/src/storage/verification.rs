@@ -9,6 +9,7 @@ use kupari_files::read_format_version;
 use kupari_protocol::MemberState;
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
+use kupari_types::Membership;
 use serde::Serialize;
 
 use super::directory::{self, FORMAT_FILE, HISTORY_FILE};
@@ -38,6 +39,18 @@ pub fn verify_directory(directory: &Path) -> Result<(Identity, BackupSummary), S
         return Err(StorageError::Damaged { cause });
     }
     Ok((owner, read_history(directory, &stored, HistoryPosition::default(), |_, _| Ok(()))?))
+}
+
+/// Decodes the records in the log of `directory` and, given the `membership`, its snapshot. Their checksums
+/// show only that the disk has what the node wrote.
+pub fn verify_records(
+    directory: &Path,
+    membership: Option<&Membership>,
+) -> Result<(), StorageError> {
+    let (owner, stored) = read_newest_log(directory, scan_intact_log(directory)?)?;
+    MemberState::check_encoding(membership, owner.member, &stored).map_err(|error| {
+        io::Error::new(error.kind(), format!("{}: {error}", directory.display())).into()
+    })
 }
 
 /// Returns the error with which the node `identity` would refuse to open `directory`. A node creates

@@ -92,7 +92,6 @@ impl Transport {
     pub fn send_or_forward_message(&mut self, to: AccountId, traffic: Traffic, bytes: Bytes) {
         let handshaker = self.connector.handshaker.clone();
         if self.needs_carrier(to)
-            && handshaker.membership.get().registry.find_record(to).is_some()
             && self.forwarding.admit_message(handshaker.local.member, bytes.len())
             && let Some(pair) = self.find_pair(to)
         {
@@ -135,11 +134,12 @@ impl Transport {
         Some(message)
     }
 
-    /// Returns whether `member` is another member that has no link.
+    /// Returns whether `member` is another member that has no link. A frozen key gets no message, and sends none.
     fn needs_carrier(&self, member: AccountId) -> bool {
         let handshaker = &self.connector.handshaker;
         !self.has_link(member)
             && handshaker.membership.get().registry.find_record(member).is_some()
+            && !handshaker.membership.get().registry.is_key_frozen(member)
             && member != handshaker.local.member
     }
 

@@ -22,7 +22,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Header, ShareLimits};
+use kupari_types::{
+    AccountId, AccountSet, Batch, Certificate, Digest, Epoch, Header, Membership, ShareLimits,
+};
 
 use self::delegation::Delegation;
 use self::round::{BundleRound, Origin};
@@ -42,7 +44,7 @@ use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
 use crate::safety::iter_chains;
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payees};
+use crate::step::invalid::{InvalidData, check_batch};
 
 /// Late rounds stay open, because late endorsements can still complete them.
 const MAX_LATE_ROUND_COUNT: usize = 8;
@@ -60,9 +62,12 @@ pub(crate) const BUNDLE_BYTE_LIMITS: ShareLimits = ShareLimits {
 };
 
 /// Returns whether an honest sender may know another key for `header`, because one of the two lacks a block.
-fn is_key_uncertain(step: &Step, header: &Header) -> bool {
+/// A payer signs with the key of its link, which the verifier's roster has even if the observed view lacks it.
+fn is_key_uncertain(step: &Step, chain: &Chain, header: &Header) -> bool {
     let Header { payer, .. } = *header;
-    !step.state().ledger().has_started_generation(payer, header.generation())
+    let count_keys = |membership: &Membership| membership.registry.iter_signing_keys(payer).count();
+    count_keys(chain.verifier.membership()) > count_keys(&step.membership)
+        || !step.state().ledger().has_started_generation(payer, header.generation())
         || step.membership.registry.find_first_epoch(payer, header.generation()).is_none()
 }
 
@@ -113,7 +118,7 @@ impl Aggregator {
         batch: Arc<Batch>,
         is_accepted: bool,
     ) -> Result<(), InvalidData> {
-        check_payees(&batch)?;
+        check_batch(step, &batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
         match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
@@ -168,7 +173,7 @@ impl Aggregator {
                 if self.queue.insert_batch(step, chain, from, batch) && from == payer {
                     self.unanswered.insert(payer, index);
                 }
-            } else if !is_key_uncertain(step, batch.header()) {
+            } else if !is_key_uncertain(step, chain, batch.header()) {
                 step.ban(from, "invalid payer signature");
             }
         }

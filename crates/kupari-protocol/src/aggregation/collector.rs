@@ -35,6 +35,9 @@ pub(crate) struct Collector {
     early_sums: BTreeMap<AccountId, VecDeque<Arc<PartialSum>>>,
     /// The roots of the latest certificates that this member has sent.
     published_roots: VecDeque<Digest>,
+    /// By aggregator and collector, until when the latter's sums for the former's bundles are dropped. One of
+    /// the two has caused many invalid ones.
+    ignored_until_ms: BTreeMap<(AccountId, AccountId), u64>,
 }
 
 impl Collector {
@@ -68,7 +71,8 @@ impl Collector {
             }
         }
         for (&sender, early) in &self.early_sums {
-            for sum in early.iter().filter(|sum| sum.root == root) {
+            let is_ignored = self.ignored_until_ms.contains_key(&(aggregator, sender));
+            for sum in early.iter().filter(|sum| sum.root == root && !is_ignored) {
                 collection.add_sum(step, sender, sum.clone());
             }
         }
@@ -97,7 +101,9 @@ impl Collector {
 
     pub fn handle_sum(&mut self, step: &Step, from: AccountId, sum: Arc<PartialSum>) {
         if let Some(collection) = self.collections.iter_mut().find(|it| it.root == sum.root) {
-            collection.add_sum(step, from, sum);
+            if !self.ignored_until_ms.contains_key(&(collection.aggregator, from)) {
+                collection.add_sum(step, from, sum);
+            }
         } else {
             let early = self.early_sums.entry(from).or_default();
             early.retain(|earlier| (earlier.root, earlier.epoch) != (sum.root, sum.epoch));
@@ -153,6 +159,13 @@ impl Collector {
         let advance_collection =
             |it: &mut Collection| Some((it.aggregator, it.advance(step, relay)?));
         let formed = Vec::from_iter(self.collections.iter_mut().filter_map(advance_collection));
+        self.ignored_until_ms.retain(|_, until_ms| step.now_ms() < *until_ms);
+        for collection in &mut self.collections {
+            let (aggregator, until_ms) =
+                (collection.aggregator, step.now_ms() + step.tuning.ban_ms);
+            let collectors = collection.take_costly_collectors();
+            self.ignored_until_ms.extend(collectors.map(|it| ((aggregator, it), until_ms)));
+        }
         for (aggregator, certificate) in &formed {
             self.publish_certificate(step, ranking, *aggregator, certificate);
         }

@@ -10,15 +10,15 @@ use kupari_types::{AccountId, AccountSet, Certificate, Digest, FairShare, Usage}
 use self::held::HeldBundle;
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
+use crate::aggregation::well_formed::WellFormedBundle;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_bundle};
 use crate::chain::fetch_queue::FetchReason;
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::verified::{VerifiedCertificate, verify_certificate};
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection};
-use crate::safety::are_ordered_chains;
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
+use crate::step::invalid::{InvalidData, check_payer_order};
 
 /// The bundles and reductions that are held for an expected aggregator, and for any other.
 const MAX_EXPECTED_BUNDLE_COUNT: usize = 32;
@@ -92,22 +92,18 @@ impl Endorser {
         step: &Step,
         pacemaker: &Pacemaker,
         aggregator: AccountId,
-        bundle: Arc<Bundle>,
+        bundle: WellFormedBundle,
         received_ms: u64,
-    ) -> Result<(), InvalidData> {
-        let batches = &bundle.batches;
-        let byte_count = bundle.estimate_size();
-        if !are_ordered_chains(&step.membership, batches) {
-            return Err(InvalidData::UNORDERED_BUNDLE);
-        }
-        if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
-            return Err(InvalidData("bundle is empty or too large"));
-        }
-        batches.iter().try_for_each(|batch| check_payees(batch))?;
+    ) {
         self.received_counts.add_units(step.now_ms(), aggregator, 1);
         let deferral_ms = received_ms + pacemaker.get_deferral_delay_ms();
-        self.hold_bundle(HeldBundle::new(step, aggregator, bundle, received_ms, deferral_ms));
-        Ok(())
+        self.hold_bundle(HeldBundle::new(
+            step,
+            aggregator,
+            bundle.into_inner(),
+            received_ms,
+            deferral_ms,
+        ));
     }
 
     fn hold_bundle(&mut self, new: HeldBundle) {
@@ -210,6 +206,8 @@ impl Endorser {
     /// Applies the bundle that `certificate` is for, if the member holds it. Returns that bundle,
     /// unless it has no new batch: such a certificate is not verified,
     /// and so must not influence anything. `verified` is the same certificate, if this member created it.
+    ///
+    /// The certificate may come from a collector. An error concerns only the certificate, and leaves the bundle held.
     pub fn handle_certificate(
         &mut self,
         step: &mut Step,
@@ -218,25 +216,30 @@ impl Endorser {
         certificate: &Arc<Certificate>,
         verified: Option<VerifiedCertificate>,
     ) -> Result<Option<CertifiedBundle>, InvalidData> {
-        let is_certified = |held: &mut HeldBundle| {
+        let is_certified = |held: &HeldBundle| {
             held.aggregator == aggregator && held.tree.root() == certificate.root
         };
-        let Some(held) = self.bundles.extract_if(.., is_certified).next() else {
-            return Ok(None);
+        let Some(index) = self.bundles.iter().position(is_certified) else { return Ok(None) };
+        let is_applied = |step: &Step, held: &HeldBundle| {
+            held.bundle.batches.iter().all(|batch| step.is_applied(batch))
         };
-        let is_applied =
-            |step: &Step| held.bundle.batches.iter().all(|batch| step.is_applied(batch));
-        if is_applied(step) {
+        if is_applied(step, &self.bundles[index]) {
+            self.bundles.remove(index);
             return Ok(None);
         }
         let certificate = match verified {
             Some(verified) => verified,
             None => verify_certificate(&mut chain.verifier, certificate.clone())?,
         };
+        let held = self.bundles.remove(index);
         let new_batches = held.bundle.batches.iter().filter(|batch| !step.is_applied(batch));
         let new_payers = new_batches.map(|batch| batch.header().payer).collect();
-        let change = apply_bundle(step, chain, &held.bundle, &held.tree, &certificate)?;
-        if !is_applied(step) {
+        let Some(change) =
+            apply_bundle(step, chain, aggregator, &held.bundle, &held.tree, &certificate)
+        else {
+            return Ok(None);
+        };
+        if !is_applied(step, &held) {
             chain.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
         }
         Ok(Some(CertifiedBundle {

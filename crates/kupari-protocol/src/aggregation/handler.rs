@@ -8,13 +8,14 @@ use kupari_types::{AccountId, Certificate, Digest};
 use super::Aggregation;
 use super::message::{AggregationMessage, TickReport};
 use crate::aggregation::endorser::CertifiedBundle;
+use crate::aggregation::well_formed::WellFormedBundle;
 use crate::chain::Chain;
 use crate::chain::pacemaker::BUSY_PAYER_COUNT;
 use crate::chain::pacemaker::wave::Wave;
 use crate::chain::verified::verify_certificate;
 use crate::message::Bundle;
 use crate::step::Step;
-use crate::step::invalid::InvalidData;
+use crate::step::invalid::{InvalidData, check_payer_ids};
 
 /// The applied bundles that are remembered, because their aggregator's certificate follows a collector's.
 const MAX_CERTIFIED_ROOT_COUNT: usize = 32;
@@ -56,7 +57,8 @@ impl Aggregation {
                 self.aggregator.handle_submit(step, chain, from, batch, is_accepted)?
             }
             AggregationMessage::Bundle(bundle) => {
-                self.endorser.handle_bundle(step, &self.pacemaker, from, bundle, step.now_ms())?;
+                let bundle = WellFormedBundle::new(step, bundle)?;
+                self.endorser.handle_bundle(step, &self.pacemaker, from, bundle, step.now_ms());
             }
             AggregationMessage::BundleNotice(notice, task) => {
                 self.relay.handle_notice(
@@ -130,9 +132,10 @@ impl Aggregation {
                 return Ok(Some(AggregationEvent::Queued { index, report }));
             }
             AggregationMessage::Collectors(plan) => {
-                if !plan.is_well_formed(&step.membership) {
+                if !plan.is_well_formed() {
                     return Err(InvalidData("malformed plan of collectors"));
                 }
+                check_payer_ids(step, plan.groups.iter().flat_map(|group| group.members.iter()))?;
                 self.collector.set_plan(from, plan);
             }
             AggregationMessage::CollectedCertificate { aggregator, certificate, time_ms } => {

@@ -214,7 +214,7 @@ impl MessageLimits for AggregationMessage {
             Self::Shard(_) | Self::RepairShards { .. } => (MAX_SHARD_BYTES, Linear),
             // One per sender, round and epoch. An invalid share costs a bisection, and bans its sender.
             Self::Endorse { .. } => (0, Paced),
-            // One per sender and round. A checked signature excludes its payer, or bans the sender.
+            // One per sender and round. A checked signature excludes its payer, or ends the message.
             Self::Refuse { .. } => (LIST_ITEM_BYTES * MAX_BUNDLE_BATCHES, Linear),
             // Four per bundle are examined, each like a bundle. The others are dropped.
             Self::Reduce { .. } => (LIST_ITEM_BYTES * MAX_BUNDLE_BATCHES, Paced),
@@ -228,7 +228,8 @@ impl MessageLimits for AggregationMessage {
             Self::Echo(_) | Self::EchoReply(_) => (0, Linear),
             // Each replaces the sender's previous one.
             Self::LinkReport { .. } | Self::Collectors(_) => (list_bytes, Linear),
-            // One is kept per collector, round and epoch. An invalid one costs a few pairings, and bans its sender.
+            // One is kept per collector, round and epoch. An invalid one costs a few pairings. After ten, the
+            // sender's sums for that aggregator are dropped.
             Self::PartialSum(_) => (0, Paced),
             Self::Congested | Self::LinkReportAck(_) | Self::Queued { .. } => (0, Linear),
             // Each replaces the previous one, and relieves only the sender.

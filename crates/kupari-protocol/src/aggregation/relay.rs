@@ -51,6 +51,7 @@ use self::served::ServedBundles;
 use self::shards::{ReceivedShard, ShardCollector};
 use self::tasks::{ForwardingLimits, verify_task};
 use super::ranking::Ranking;
+use super::well_formed::WellFormedBundle;
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
@@ -123,7 +124,7 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub fn find_served(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
-        self.served.find(digest).map(|served| &served.bundle)
+        self.served.find(digest).map(|served| &*served.bundle)
     }
 
     /// Returns whether a bundle to or from this member is slower than a clear link explains.
@@ -168,6 +169,13 @@ impl Relay {
         bundles: Vec<Arc<Bundle>>,
     ) {
         for bundle in bundles {
+            let bundle = match WellFormedBundle::new(step, bundle) {
+                Ok(bundle) => bundle,
+                Err(InvalidData(reason)) => {
+                    tracing::error!(reason, "dropped a bundle of this member's own aggregator");
+                    continue;
+                }
+            };
             if self.send_shards(step, pacemaker, ranking, &bundle).is_none() {
                 self.send_copies(step, ranking, bundle);
             }
@@ -438,7 +446,7 @@ impl Relay {
         }
     }
 
-    /// Returns a bundle that has been restored from its shards, for [`Relay::handle_copy`].
+    /// Returns a bundle that has been restored from its shards, for [`Relay::take_announced`].
     pub fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Arc<Bundle>> {
         self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(step, recent)).map(Arc::new)
     }
@@ -476,23 +484,20 @@ impl Relay {
     }
 
     /// Takes a copy from anybody, and returns the notices that it matches.
-    pub fn handle_copy(&mut self, step: &Step, bundle: &Arc<Bundle>) -> Vec<Announced> {
+    pub fn take_announced(&mut self, bundle: &Bundle) -> Vec<Announced> {
         if self.awaited.is_empty() || bundle.estimate_size() > MAX_BUNDLE_BYTES {
             return Vec::new();
         }
         let digest = bundle.compute_digest();
-        let matches: Vec<_> = self
-            .awaited
-            .extract_if(.., |announcement| announcement.notice.digest == digest)
-            .collect();
+        self.awaited.extract_if(.., |announced| announced.notice.digest == digest).collect()
+    }
+
+    /// Offers `bundle` to peers that lack it, if one of its `matches` is the notice of an expected aggregator.
+    pub fn serve_bundle(&mut self, now_ms: u64, matches: &[Announced], bundle: &WellFormedBundle) {
         if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
-            tracing::trace!(duration_ms = step.now_ms() - announced.notice_ms, "received a bundle");
-            // The totals after each batch would take several times the memory that the limit counts.
-            let batches = bundle.batches.iter().map(|batch| Arc::new(batch.clone_without_totals()));
-            let bundle = Arc::new(Bundle { batches: batches.collect() });
-            self.served.insert(step.now_ms(), announced.notice.clone(), bundle);
+            tracing::trace!(duration_ms = now_ms - announced.notice_ms, "received a bundle");
+            self.served.insert(now_ms, announced.notice.clone(), bundle.clone_without_totals());
         }
-        matches
     }
 }
 
@@ -522,7 +527,7 @@ mod tests {
             Arc::new(batch)
         };
         let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
-        assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
+        let bundle = WellFormedBundle::new(&step, bundle).unwrap();
         let ranking = Ranking::new(&network.membership);
         Relay::default()
             .send_shards(&mut step, pacemaker, &ranking, &bundle)

@@ -191,7 +191,7 @@ impl Topology {
         report: Arc<LinkReport>,
     ) -> Result<(), InvalidData> {
         if report.distances.len() != self.distances.len() {
-            return Err(InvalidData::WRONG_DISTANCE_COUNT);
+            return Err(InvalidData::OTHER_ACCOUNT_COUNT);
         }
         self.good_count += usize::from(report.quality == LinkQuality::Good);
         self.good_count -= usize::from(self.get_quality(member) == LinkQuality::Good);

@@ -34,7 +34,7 @@ use crate::history::query::find_certified_header;
 use crate::message::CatchUpMessage;
 use crate::state::Committed;
 use crate::step::Step;
-use crate::step::invalid::InvalidData;
+use crate::step::invalid::{InvalidData, check_payer_ids};
 
 /// Evidence is not urgent, and every member that was away has released locks.
 const PEER_SPACING_MS: u64 = 100;
@@ -158,13 +158,11 @@ fn get_page_limit(membership: &Membership) -> usize {
 }
 
 /// Checks the number of a peer's `headers`, and that their payers are members.
-pub(crate) fn check_page(
-    membership: &Membership,
-    headers: &[SignedHeader],
-) -> Result<(), InvalidData> {
-    let is_valid = headers.len() <= get_page_limit(membership)
-        && headers.iter().all(|signed| membership.registry.is_valid_id(signed.header.payer));
-    is_valid.then_some(()).ok_or(InvalidData::MALFORMED_AUDIT)
+pub(crate) fn check_page(step: &Step, headers: &[SignedHeader]) -> Result<(), InvalidData> {
+    if headers.len() > get_page_limit(&step.membership) {
+        return Err(InvalidData::OTHER_ACCOUNT_COUNT);
+    }
+    check_payer_ids(step, headers.iter().map(|signed| signed.header.payer))
 }
 
 /// Verifies a client's `receipt`, audits its header, and passes it to the feed.

@@ -31,7 +31,6 @@ use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpda
 use crate::scheduler::CHUNK_BYTES;
 use crate::state::Recovery;
 use crate::step::Step;
-use crate::step::invalid::InvalidData;
 
 /// The largest answer to a request with [`CutScope::Small`].
 const MAX_SMALL_UPDATE_BYTES: usize = 16 << 10;
@@ -122,11 +121,9 @@ impl CutSync {
         if bundle.batches.iter().all(|batch| step.is_applied(batch)) {
             return Some(CutChange::default());
         }
-        let result = apply_bundle(step, chain, &bundle, &bundle.build_tree(), &certificate);
+        let tree = bundle.build_tree();
         Some(
-            result
-                .inspect_err(|InvalidData(reason)| step.ban(aggregator, reason))
-                .unwrap_or_default(),
+            apply_bundle(step, chain, aggregator, &bundle, &tree, &certificate).unwrap_or_default(),
         )
     }
 

@@ -67,11 +67,11 @@ impl CatchUp {
                 return Ok(Some(CatchUpJob::ApplyLockReport(report)));
             }
             CatchUpMessage::Audit(headers) => {
-                check_page(&step.membership, &headers)?;
+                check_page(step, &headers)?;
                 return Ok(Some(CatchUpJob::Audit(headers)));
             }
             CatchUpMessage::AuditHead(head) => {
-                check_page(&step.membership, &[head.to_signed()])?;
+                check_page(step, &[head.to_signed()])?;
                 return Ok(Some(CatchUpJob::AuditHead(head)));
             }
             // An answer that nobody waits for.

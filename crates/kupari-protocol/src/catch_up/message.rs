@@ -63,14 +63,14 @@ impl MessageLimits for CatchUpMessage {
         let (variable_bytes, work) = match self {
             // One job of each type per sender, which waits for the sender's share of answer bytes.
             Self::CutRequest(_) | Self::LockQuery { .. } => (list_bytes + LIGHT_LIST_BYTES, Paced),
-            Self::Audit(_) => (list_bytes, Paced),
+            Self::Audit(_) => (list_bytes + WINDOW_HEADER_BYTES, Paced),
             // Dropped unless asked for. Each header is checked once, and the sender pays for unusable ones.
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
             // Dropped unless asked for. One window of signatures is checked per sender and recovery.
             Self::LockReport(_) => {
                 (WINDOW_BYTES + FAILURE_LOG_BYTES + list_bytes + LIGHT_LIST_BYTES, Paced)
             }
-            // One window of jobs per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
+            // One window of jobs per sender. A pairing shows conflicting certificates, or bans the sender.
             Self::AuditHead(_) => (WINDOW_HEADER_BYTES, Paced),
         };
         Bound::new(variable_bytes, work)

@@ -19,7 +19,7 @@ use crate::chain::fetch_queue::FetchReason;
 use crate::chain::verified::{Verified, verify_entry, verify_header};
 use crate::message::CutUpdate;
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payer_order};
+use crate::step::invalid::{InvalidData, check_payer_ids, check_payer_order};
 use crate::step::peers::{BATCH_COST_US, PAIRING_COST_US};
 
 const PAIRINGS_PER_STEP: u64 = 8;
@@ -43,16 +43,16 @@ impl PendingUpdate {
     /// Checks the structure of `update`, which names each header at most once.
     pub fn new(step: &Step, update: CutUpdate) -> Result<Self, InvalidData> {
         check_payer_order(step, update.entries.iter().map(CutEntry::payer))?;
-        let mut positions =
+        let positions =
             update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));
         if positions.len() > MAX_UPDATE_BATCHES
             || !positions.clone().is_sorted_by(|left, right| left < right)
-            || !positions.all(|(payer, _)| step.membership.registry.is_valid_id(payer))
         {
             return Err(InvalidData(
                 "update with too many batches, or not in order of payer and index",
             ));
         }
+        check_payer_ids(step, positions.map(|(payer, _)| payer))?;
         let byte_count = get_encoded_size(&update);
         let ledger_update = update.view.as_ref().and_then(|signed| {
             let signed = signed.expand(Some(step.state().ledger()))?;
@@ -78,6 +78,24 @@ impl PendingUpdate {
 
     /// Does one step's work on the update from `peer`. Returns the update unless it is finished.
     pub fn advance(
+        self,
+        step: &mut Step,
+        chain: &mut Chain,
+        peer: AccountId,
+    ) -> Result<ControlFlow<CutChange, Self>, InvalidData> {
+        let (earlier_count, first_count) = (self.pairing_count, chain.verifier.pairing_count());
+        let unverified_count = self.unverified_entries.len() + self.unverified_batches.len();
+        let head_count = (self.entries.len() + self.batches.len() + unverified_count) as u64;
+        // The sender may not be banned. Its view may explain the error, and otherwise it pays for the attempt.
+        self.verify_and_apply(step, chain, peer).inspect_err(|_| {
+            let pairing_count = earlier_count + chain.verifier.pairing_count() - first_count;
+            let cost_us = pairing_count * PAIRING_COST_US + head_count * BATCH_COST_US;
+            step.peers.verification_us.charge_units(step.now.monotonic_ms, peer, cost_us);
+            chain.fetch_queue.request_view(step.now_ms());
+        })
+    }
+
+    fn verify_and_apply(
         mut self,
         step: &mut Step,
         chain: &mut Chain,
@@ -141,7 +159,7 @@ impl PendingUpdate {
             are_keys_known && is_unknown(step, head)
         };
         if let Some(entry) = self.unverified_entries.find(|entry| is_verifiable(&entry.head)) {
-            self.entries.push(verify_entry(&mut chain.verifier, &step.membership, entry)?);
+            self.entries.push(verify_entry(step, &mut chain.verifier, entry)?);
         } else if let Some((head, payments)) =
             self.unverified_batches.find(|(head, _)| is_verifiable(head))
         {

@@ -10,7 +10,7 @@ use crate::chain::named_blocks::handle_block_request;
 use crate::chain::verified::verify_header;
 use crate::chain::view_age::{answer_bound_query, handle_bound};
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payer_order};
+use crate::step::invalid::{InvalidData, check_payer_ids, check_payer_order};
 use std::sync::Arc;
 
 impl Chain {
@@ -66,10 +66,10 @@ fn handle_certified(
     peer: AccountId,
     certified: CertifiedHeader,
 ) -> Result<CutChange, InvalidData> {
+    // A head needs a certificate of its own. The locks below it are applied with it.
+    let certified = certified.into_bundled();
     let (payer, index) = (certified.header.payer, certified.header.index);
-    if !step.membership.registry.is_valid_id(payer) {
-        return Err(InvalidData::UNKNOWN_HEADER_PAYER);
-    }
+    check_payer_ids(step, [payer].into_iter())?;
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
     if let Some(lock) = locked_chain.batches.iter().find(|lock| *lock.header() == certified.header)
     {

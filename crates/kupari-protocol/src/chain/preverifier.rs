@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Signature;
-use kupari_types::{Batch, CertificateVerifier, Digest};
+use kupari_types::{Batch, CertificateVerifier, Digest, Membership};
 
 use super::verified::{Outcome, Subject, Verdict, Verification};
 use crate::node_io::TaskInput;
@@ -80,17 +80,17 @@ impl Preverifier {
         true
     }
 
-    /// Returns whether each of `batches` has its payer's signature.
+    /// Returns whether each of `batches` has its payer's signature, by the keys in `membership`.
     pub fn verify_signatures<'a>(
         &self,
-        step: &Step,
+        membership: &Membership,
         batches: impl Iterator<Item = &'a Batch>,
     ) -> bool {
-        let is_outdated = self.key_change_count != step.membership.roster().key_changes().len();
+        let is_outdated = self.key_change_count != membership.roster().key_changes().len();
         let is_unverified = |batch: &&Batch| {
             is_outdated || self.signatures.get(batch.digest()) != Some(&batch.signed().signature)
         };
-        Batch::verify_signatures(&step.membership, batches.filter(is_unverified))
+        Batch::verify_signatures(membership, batches.filter(is_unverified))
     }
 }
 
@@ -132,8 +132,10 @@ mod tests {
             assert!(!Preverifier::default().handle_verdict(&mut verifier, verdict.clone()));
             assert!(preverifier.handle_verdict(&mut verifier, verdict));
             assert!(preverifier.poll_signatures(&mut step, &forged));
-            assert!(preverifier.verify_signatures(&step, valid.iter().map(Arc::as_ref)));
-            assert!(!preverifier.verify_signatures(&step, forged.iter().map(Arc::as_ref)));
+            assert!(preverifier.verify_signatures(&step.membership, valid.iter().map(Arc::as_ref)));
+            assert!(
+                !preverifier.verify_signatures(&step.membership, forged.iter().map(Arc::as_ref))
+            );
         }
     }
 }

@@ -61,7 +61,7 @@ define_tagged_enum! {
             batches: Vec<(Arc<Batch>, Arc<Head>)>,
         } = 87,
         /// Keeps a fraud proof until the ledger acts on it.
-        KeepEvidence(FraudProof) = 14,
+        KeepEvidence(#[borsh(deserialize_with = "FraudProof::read_stored")] FraudProof) = 14,
         /// Ends [`Recovery::Locks`].
         FinishLockRecovery = 16,
         /// Ends [`Recovery::Skip`].

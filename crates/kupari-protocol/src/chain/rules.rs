@@ -78,7 +78,7 @@ fn verify_signatures(
 ) -> bool {
     // The member's own aggregator has verified each signature on arrival.
     aggregator == step.member
-        || chain.preverifier.verify_signatures(step, batches.iter().map(Arc::as_ref))
+        || chain.preverifier.verify_signatures(&step.membership, batches.iter().map(Arc::as_ref))
 }
 
 fn record_locks(step: &mut Step, chain: &Chain, permit: &EndorsementPermit) {

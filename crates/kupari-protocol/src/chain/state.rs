@@ -39,6 +39,7 @@ pub(crate) struct ChainState {
     /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
     pub view_signature: Option<Signature>,
     /// Verified, and in payer order.
+    #[borsh(deserialize_with = "evidence::read_evidence")]
     pub evidence: Vec<FraudProof>,
     pub recovery: Option<Recovery>,
     /// Whether replication or a certificate has revealed a rollback, and no leader has reported that yet.

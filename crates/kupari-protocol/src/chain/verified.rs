@@ -6,10 +6,13 @@ use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::{
-    Batch, Certificate, CertificateVerifier, CutEntry, Digest, Epoch, Head, MemberSet, Membership,
+    Batch, Certificate, CertificateVerifier, CutEntry, CutError, Digest, Epoch, Head, MemberSet,
+    Membership,
 };
 
-use crate::step::invalid::InvalidData;
+use crate::chain::Chain;
+use crate::step::Step;
+use crate::step::invalid::{InvalidData, check_payee_ids};
 
 /// A value that a quorum or the ledger has certified, or batches that their payers have signed.
 #[derive(Clone)]
@@ -48,14 +51,33 @@ pub(crate) fn verify_header(
     Ok(Verified(head))
 }
 
+/// Checks the payers' signatures of `batches`, whose certificates are verified.
+///
+/// It uses the roster that has verified those, which may be later than that of the observed view. Whoever knows the
+/// epoch of a certificate knows the key of its headers. An earlier roster would accept a replaced key.
+pub(super) fn verify_certified_signatures<'a>(
+    chain: &Chain,
+    batches: impl Iterator<Item = &'a Batch>,
+) -> Result<(), InvalidData> {
+    let is_signed = chain.preverifier.verify_signatures(chain.verifier.membership(), batches);
+    is_signed.then_some(()).ok_or(InvalidData::UNKNOWN_KEY)
+}
+
 /// Checks the head of `entry` with its payer's signature, and the totals against it.
 pub(crate) fn verify_entry(
+    step: &Step,
     verifier: &mut CertificateVerifier,
-    membership: &Membership,
     entry: CutEntry,
 ) -> Result<Verified<CutEntry>, InvalidData> {
-    entry.verify(membership, verifier).map_err(|_| InvalidData("invalid cut entry"))?;
-    Ok(Verified(entry))
+    match entry.verify(&step.membership, verifier) {
+        Ok(()) => Ok(Verified(entry)),
+        Err(CutError::UnknownPayer(_)) => Err(InvalidData::UNKNOWN_ACCOUNT),
+        Err(CutError::InvalidHead(_, error)) => Err(InvalidData::from_certificate_error(error)),
+        Err(_) => {
+            check_payee_ids(step, entry.totals.iter().map(|(payee, _)| payee))?;
+            Err(InvalidData("invalid cut entry"))
+        }
+    }
 }
 
 /// What a [`Verification`] checks.

@@ -146,12 +146,17 @@ impl Importer {
         self.drop_finished_receipts(step, committed)
     }
 
-    /// Shows everybody the certificate that has been due for longest. Its endorsers hold the batch and
-    /// its ancestors, apply them and announce that.
+    /// Shows everybody the certificate that has been due for longest. Its endorsers hold the bundled batch and
+    /// its ancestors, among them that of the receipt. They apply them and announce that.
     fn broadcast_certificate(&mut self, step: &mut Step, payers: &BTreeSet<AccountId>) {
-        let unapplied =
-            payers.iter().filter_map(|&payer| step.state().find_unapplied_receipt(payer));
-        let earliest = unapplied.min_by_key(|receipt| {
+        // A payer's latest certificate goes first, because it usually makes the others unnecessary.
+        let (state, get_index) = (step.state(), |it: &Receipt| it.certified.header.index);
+        let mut unapplied = Vec::from_iter(payers.iter().flat_map(|&payer| {
+            let receipts = state.iter_imported_receipts(payer).rev();
+            receipts.take_while(move |receipt| get_index(receipt) > state.cut().get_index(payer))
+        }));
+        unapplied.dedup_by(|next, receipt| next.certified == receipt.certified);
+        let earliest = unapplied.into_iter().min_by_key(|receipt| {
             self.progress.get(&get_import_key(receipt)).map(|progress| progress.next_broadcast_ms)
         });
         let Some(receipt) = earliest else { return };
@@ -162,7 +167,9 @@ impl Importer {
             if step.has_quorum_connected() {
                 progress.backoff_exponent = MAX_BACKOFF_EXPONENT.min(progress.backoff_exponent + 1);
             }
-            step.broadcast(ChainMessage::Certified(Box::new(receipt.certified.clone())));
+            step.broadcast(ChainMessage::Certified(Box::new(
+                receipt.certified.clone().into_bundled(),
+            )));
         }
     }
 
@@ -188,10 +195,13 @@ impl Importer {
             let is_in_chain = header.generation() == get_generation(last_index)
                 || receipt.certified.certificate.ledger_signature.is_some();
             // Receipts of one row may overlap.
-            if is_in_chain && receipt.get_sequences().start >= next_sequence {
-                next_sequence = receipt.get_sequences().end;
-                amount += receipt.compute_amount();
-                deliverable.push(receipt.clone());
+            let parts = is_in_chain.then(|| Receipt::clone(receipt).skip_payments(next_sequence));
+            for part in parts.into_iter().flatten() {
+                if part.get_sequences().start >= next_sequence {
+                    next_sequence = part.get_sequences().end;
+                    amount += part.compute_amount();
+                    deliverable.push(part);
+                }
             }
         }
         let is_complete = amount == u128::from(state.get_uncovered_amount(Incoming, payer));
@@ -199,7 +209,7 @@ impl Importer {
             if !is_complete && !step.state().is_next_receipt(&receipt) {
                 break;
             }
-            step.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
+            step.record(FeedRecord::Deliver(receipt));
         }
     }
 

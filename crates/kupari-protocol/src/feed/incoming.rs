@@ -156,6 +156,17 @@ impl Inboxes {
     }
 }
 
+/// Delivers those payments of the verified `receipt` that are next in the feed. Another receipt of the same row
+/// may have delivered its first ones.
+pub(crate) fn deliver_rest(step: &mut Step, receipt: Receipt) {
+    let next_sequence = step.state().get_coverage(Incoming, receipt.payer()).next_sequence;
+    for part in receipt.skip_payments(next_sequence) {
+        if step.state().is_next_receipt(&part) {
+            step.record(FeedRecord::Deliver(part));
+        }
+    }
+}
+
 impl Inbox {
     /// Returns whether anything is still outstanding.
     fn advance(&mut self, step: &mut Step, backfill: &mut Backfill, payer: AccountId) -> bool {
@@ -202,8 +213,9 @@ impl Inbox {
                         || step.poll_deadline(waiting_since_ms + step.tuning.details_timeout_ms));
             let Some(next) = self.undelivered.pop_front_if(|_| is_ready) else { return };
             self.undelivered_bytes -= next.byte_count;
-            if !is_covered {
-                step.record(FeedRecord::Deliver(next.receipt));
+            match is_covered {
+                true => deliver_rest(step, next.receipt),
+                false => step.record(FeedRecord::Deliver(next.receipt)),
             }
         }
     }

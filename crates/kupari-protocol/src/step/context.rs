@@ -200,16 +200,11 @@ impl Step {
         self.send(self.member, message);
     }
 
-    /// Ignores `peer` for a while, because it sent something that no honest member sends.
+    /// Ignores `peer` for a while, unless another roster explains the message that was dropped for `reason`.
     pub fn ban(&mut self, peer: AccountId, reason: &str) {
-        let may_know_other_accounts =
-            InvalidData::ACCOUNT_COUNT_ERRORS.iter().any(|error| error.0 == reason)
-                && self.peers.excuse_account_mismatch(peer, self.now.monotonic_ms);
-        if reason == InvalidData::UNKNOWN_EPOCH.0
-            || may_know_other_accounts
-            || self.now_ms() < self.peers.bans_start_ms
-        {
-            return;
+        if InvalidData::depends_on_roster(reason) || self.now_ms() < self.peers.bans_start_ms {
+            let peer = self.membership.registry.get_name(peer);
+            return tracing::debug!(peer, reason, "dropped a message");
         }
         tracing::warn!(
             peer = self.membership.registry.get_name(peer),

@@ -16,6 +16,12 @@ use crate::{Digest, Header, MAX_LOCKED_HEADERS, SignedHeader};
 const DESCENDANTS_MARKER: [u8; 2] = [0xff; 2];
 
 impl CertifiedHeader {
+    /// Returns the header that is in the certified bundle itself: the last descendant, or else this one.
+    pub fn into_bundled(mut self) -> Self {
+        let header = self.descendants.pop().unwrap_or(self.header);
+        Self { header, descendants: Vec::new(), ..self }
+    }
+
     /// Checks the path to the certificate's root, and returns the header's digest.
     pub(super) fn check_inclusion(&self) -> Result<Digest, CertificateError> {
         let digest = self.header.compute_digest();

@@ -31,6 +31,15 @@ impl Header {
                 HeaderBody::Payments { layout: Sorted, .. } | HeaderBody::Skip { .. }
             )
     }
+
+    /// Returns whether the header's format has its kind of body. Any other header encodes, but does not decode.
+    pub fn is_well_formed(&self) -> bool {
+        match self.body {
+            HeaderBody::Rows { .. } => !self.is_legacy(),
+            HeaderBody::Payments { .. } => self.is_legacy(),
+            _ => true,
+        }
+    }
 }
 
 /// The encoding of a [`HeaderBody`], whose tag includes the layout of the remittances.
@@ -103,6 +112,14 @@ impl BorshSerialize for Header {
 
 impl BorshDeserialize for Header {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let header = Some(Self::read_with_any_body(reader)?).filter(Self::is_well_formed);
+        header.ok_or_else(|| create_decode_error("header has a body that its format lacks"))
+    }
+}
+
+impl Header {
+    /// Decodes a header that need not be [well-formed](Self::is_well_formed).
+    pub(crate) fn read_with_any_body(reader: &mut impl Read) -> io::Result<Self> {
         let prefix = <[u8; 2]>::deserialize_reader(reader)?;
         let is_version_3 = prefix == VERSION_3_MARKER;
         let is_version_1 = !is_version_3 && prefix != [0xFF; 2];
@@ -138,12 +155,7 @@ impl BorshDeserialize for Header {
             block_height,
             commitments,
         };
-        let has_valid_body = match header.body {
-            HeaderBody::Rows { .. } => is_version_3,
-            HeaderBody::Payments { .. } => !is_version_3,
-            _ => true,
-        };
-        if !has_valid_body || header.is_version_1() != is_version_1 {
+        if header.is_version_1() != is_version_1 {
             return Err(create_decode_error("header is encoded in the wrong version"));
         }
         Ok(header)

@@ -1,12 +1,16 @@
 //! Evidence that costs a member its bond.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read};
 use std::sync::Arc;
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Governance, LedgerView};
-use crate::{AccountId, CertificateVerifier, CutEntry, CutError, Head, Membership, SignedHeader};
+use crate::{
+    AccountId, CertificateVerifier, CutEntry, CutError, Head, Header, Membership, SignedHeader,
+};
 
 /// Evidence that costs a member its bond.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +38,27 @@ pub enum FraudProofError {
 }
 
 impl FraudProof {
+    /// Decodes a proof in a member's own log or snapshot. Releases of format version 8 could store one that is not
+    /// [well-formed](Self::is_well_formed), which the caller must drop.
+    pub fn read_stored(reader: &mut impl Read) -> io::Result<Self> {
+        const DOUBLE_SPEND_TAG: u8 = 0;
+        let tag = u8::deserialize_reader(reader)?;
+        if tag != DOUBLE_SPEND_TAG {
+            return Self::deserialize_variant(reader, tag);
+        }
+        let mut read_header = || -> io::Result<_> {
+            let header = Header::read_with_any_body(reader)?;
+            Ok(SignedHeader { header, signature: BorshDeserialize::deserialize_reader(reader)? })
+        };
+        Ok(Self::DoubleSpend(Box::new([read_header()?, read_header()?])))
+    }
+
+    /// Returns false for a double spend with a header that is not [well-formed](Header::is_well_formed).
+    pub fn is_well_formed(&self) -> bool {
+        let Self::DoubleSpend(headers) = self else { return true };
+        headers.iter().all(|signed| signed.header.is_well_formed())
+    }
+
     /// Checks the proof. The order of its two halves is irrelevant.
     pub fn verify(
         &self,

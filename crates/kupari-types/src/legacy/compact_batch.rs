@@ -1,11 +1,14 @@
 //! A batch of format 1 or 2 without the header fields that follow from its parent.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RemittanceLayout::{Indexed, Sorted};
 use super::SortedPayments;
 use super::payment::PackedPayments;
 use crate::crypto::Signature;
+use crate::encoding::create_decode_error;
 use crate::{AccountId, Batch, ChainTip, Digest, Header, HeaderBody, PaymentList, SignedHeader};
 
 /// The form in which the logs of earlier releases have their locks.
@@ -34,6 +37,7 @@ enum CompactBody {
         block_height: u64,
     },
     NoPayments {
+        #[borsh(deserialize_with = "read_body_without_payments")]
         body: HeaderBody,
         sequence_count: u32,
         block_height: u64,
@@ -48,6 +52,13 @@ enum CompactBody {
         payments: PackedPayments,
         block_height: u64,
     },
+}
+
+fn read_body_without_payments(reader: &mut impl Read) -> io::Result<HeaderBody> {
+    match HeaderBody::deserialize_reader(reader)? {
+        body @ (HeaderBody::Skip { .. } | HeaderBody::Empty) => Ok(body),
+        _ => Err(create_decode_error("compact batch without payments is neither Skip nor Empty")),
+    }
 }
 
 impl CompactLegacyBatch {
@@ -114,12 +125,7 @@ impl CompactLegacyBatch {
                 (Header { session: None, ..header }, PaymentList::default())
             }
             CompactBody::NoPayments { body, sequence_count, .. } => {
-                let kind = match body {
-                    HeaderBody::Skip { .. } => body.clone(),
-                    _ => HeaderBody::Empty,
-                };
-                let header = Header { body: body.clone(), ..create_header(*sequence_count, kind) };
-                (header, PaymentList::default())
+                (create_header(*sequence_count, body.clone()), PaymentList::default())
             }
         };
         if let CompactBody::PaymentsAtBlock { block_height, .. }

@@ -129,3 +129,19 @@ fn batches_with_and_without_rows_commit_to_one_list_of_failed_ids() {
     let extra_leaf = chain.append_details(&[], &[create_details(&[1])]);
     assert!(!failed_ids.verify(&extra_leaf.failed_ids_path, &extra_leaf.header));
 }
+
+#[test]
+fn receipts_after_skipped_payments_verify_and_have_each_later_payment_once() {
+    for payment_count in [1, 2, 3, 7, 8, 13, 2 * BLOCK_PAYMENTS as u64 + 3] {
+        let amounts = Vec::from_iter(1..=payment_count);
+        let row = create_row(2, payment_count as u32, amounts.iter().sum());
+        let whole = create_receipts(&[row], &[&amounts]).remove(0);
+        let skipped_counts = (0..14).chain([1_023, 1_024, 1_025, 2_049, 2_051, 1 << 40]);
+        for skipped_count in skipped_counts {
+            let parts = whole.clone().skip_payments(whole.get_sequences().start + skipped_count);
+            assert!(parts.len() <= 12 && parts.iter().all(|part| verify_receipt(part).is_ok()));
+            let expected = whole.iter_transfers().skip(skipped_count as usize);
+            assert!(parts.iter().flat_map(Receipt::iter_transfers).eq(expected));
+        }
+    }
+}

@@ -4,6 +4,7 @@ mod ancestry;
 mod batch;
 mod cut;
 mod decoding;
+mod expansion;
 mod fixture;
 mod format;
 mod genesis;

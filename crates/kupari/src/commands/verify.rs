@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kupari_node::ledger_link::read_stored_cut;
-use kupari_node::storage::{Identity, verify_directory};
+use kupari_node::storage::{Identity, verify_directory, verify_records};
 use kupari_node::{NetworkStamp, Setup};
 use serde_json::json;
 
@@ -32,7 +32,9 @@ pub fn run(args: Args) -> Result<()> {
             setup.verify_network()?;
         }
     }
-    read_stored_cut(directory, setup.as_ref().map(|setup| &*setup.membership))?;
+    let membership = setup.as_ref().map(|setup| &*setup.membership);
+    verify_records(directory, membership)?;
+    read_stored_cut(directory, membership)?;
     NetworkStamp::verify_file(directory, owner.network_id)?;
     let (network_id, member_index) = (owner.network_id, owner.member.0);
     if args.json {

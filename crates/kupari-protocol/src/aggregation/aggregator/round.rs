@@ -130,14 +130,12 @@ impl BundleRound {
             }
             if let Some(conflict) = &conflict {
                 let other = self.bundle.find_conflicting_batch(&conflict.header);
-                let other = other.filter(|other| {
-                    other.header().payer == payer && conflict.verify(&step.membership)
-                });
-                chain.check_double_spend(
-                    step,
-                    other.ok_or(InvalidData("false conflict"))?.signed(),
-                    conflict,
-                );
+                let other = other.filter(|other| other.header().payer == payer);
+                let other = other.ok_or(InvalidData("false conflict"))?;
+                if !conflict.verify(&step.membership) {
+                    return Err(InvalidData::UNKNOWN_KEY);
+                }
+                chain.check_double_spend(step, other.signed(), conflict);
             } else if !step.is_applied(batch) {
                 let heads = vec![(payer, batch.header().index)];
                 chain.fetch_queue.push(from, FetchReason::Heads(heads));

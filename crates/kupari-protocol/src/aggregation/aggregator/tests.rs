@@ -39,7 +39,6 @@ fn batch_with_a_self_payment_is_invalid() {
     let (network, payer) = (TestNetwork::new(4, 10), AccountId(1));
     let mut step = Step::from_test_network(&network);
     let chain = &mut Chain::from_test_step(&step);
-    let pacemaker = &mut Pacemaker::new(&step.tuning, step.membership.registry.account_count());
     let batch = Arc::new(network.pay(
         &mut step.state().cut().clone(),
         payer,
@@ -48,9 +47,8 @@ fn batch_with_a_self_payment_is_invalid() {
     assert!(
         Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone(), true).is_err()
     );
-    let (mut endorser, bundle) =
-        (crate::aggregation::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
-    assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.into(), 0).is_err());
+    let bundle = Bundle { batches: vec![batch] };
+    assert!(crate::aggregation::well_formed::WellFormedBundle::new(&step, bundle.into()).is_err());
 }
 
 #[test]

@@ -18,7 +18,8 @@ use crate::step::Step;
 /// The times between a collector's sums. Those after these are verified first, and further apart.
 const QUICK_SUM_INTERVALS_MS: [u64; 5] = [4, 4, 4, 6, 8];
 const VERIFIED_SUM_INTERVAL_MS: u64 = 20;
-/// The invalid sums of one sender that are checked. An honest one has only its quick ones, in each of two epochs.
+/// The invalid sums of one sender that are checked. An honest one has only its quick ones, in each of two epochs,
+/// unless a dishonest aggregator makes it open the collection again. So more of them prove nothing.
 const MAX_INVALID_SUM_COUNT: usize = 2 * QUICK_SUM_INTERVALS_MS.len();
 
 pub(super) struct Collection {
@@ -82,6 +83,12 @@ impl Collection {
             self.remote_sums.insert((sum.epoch, from), sum);
             self.has_new_input = true;
         }
+    }
+
+    /// Removes and returns the collectors that have sent more than [`MAX_INVALID_SUM_COUNT`] invalid sums.
+    pub fn take_costly_collectors(&mut self) -> impl Iterator<Item = AccountId> {
+        let counts = &mut self.invalid_sum_counts;
+        counts.extract_if(.., |_, count| *count > MAX_INVALID_SUM_COUNT).map(|(sender, _)| sender)
     }
 
     /// Sends the group's sum to the other groups if that is due. Returns the certificate once the sums make one.
@@ -190,11 +197,7 @@ impl Collection {
         {
             self.remote_sums.remove(&(epoch, sender));
             self.has_failed_check = false;
-            let count = self.invalid_sum_counts.entry(sender).or_default();
-            *count += 1;
-            if *count > MAX_INVALID_SUM_COUNT {
-                step.ban(sender, "invalid sums of endorsements");
-            }
+            *self.invalid_sum_counts.entry(sender).or_default() += 1;
         }
         step.wake_at(0);
         None

@@ -54,14 +54,9 @@ impl Fixture {
 
     fn receive_bundle(&mut self, aggregator: u32, batches: Vec<Arc<Batch>>) {
         let (bundle, now_ms) = (Arc::new(Bundle { batches }), self.step.now_ms());
-        let result = self.endorser.handle_bundle(
-            &self.step,
-            &self.pacemaker,
-            AccountId(aggregator),
-            bundle,
-            now_ms,
-        );
-        assert!(result.is_ok());
+        let (bundle, aggregator) =
+            (WellFormedBundle::new(&self.step, bundle).unwrap(), AccountId(aggregator));
+        self.endorser.handle_bundle(&self.step, &self.pacemaker, aggregator, bundle, now_ms);
     }
 
     /// Advances the endorser once per millisecond. Returns the number of batches that it validated.
@@ -89,7 +84,8 @@ fn unverified_certificate_of_applied_batches_is_ignored() {
     let valid = cut.get_head(payer).unwrap().certified.certificate.clone();
     let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
     for (certificate, is_expected) in [(valid, true), (forged, false)] {
-        assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.clone(), 0).is_ok());
+        let bundle = WellFormedBundle::new(&step, bundle.clone()).unwrap();
+        endorser.handle_bundle(&step, pacemaker, payer, bundle, 0);
         let result = endorser.handle_certificate(&mut step, chain, payer, &certificate, None);
         assert!(result.is_ok_and(|certified| certified.is_some() == is_expected));
     }

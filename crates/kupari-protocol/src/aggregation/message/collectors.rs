@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
-use kupari_types::{AccountId, Digest, Epoch, MemberSet, Membership};
+use kupari_types::{AccountId, Digest, Epoch, MemberSet};
 
 /// The most groups of a [`CollectorPlan`].
 pub(crate) const MAX_COLLECTOR_GROUP_COUNT: usize = 5;
@@ -35,16 +35,13 @@ pub struct CollectorPlan {
 }
 
 impl CollectorPlan {
-    /// Returns whether the groups are few and disjoint, and each has only known members and includes its collectors.
-    pub fn is_well_formed(&self, membership: &Membership) -> bool {
+    /// Returns whether the groups are few and disjoint, and each includes its collectors.
+    pub fn is_well_formed(&self) -> bool {
         let mut seen = MemberSet::default();
         self.groups.len() <= MAX_COLLECTOR_GROUP_COUNT
             && self.groups.iter().all(|group| {
                 group.iter_collectors().all(|collector| group.members.contains(collector))
-                    && group
-                        .members
-                        .iter()
-                        .all(|it| membership.registry.contains(it) && seen.insert(it))
+                    && group.members.iter().all(|it| seen.insert(it))
             })
     }
 

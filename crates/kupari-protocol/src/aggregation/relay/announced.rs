@@ -16,6 +16,7 @@ use super::shards::{ReceivedShard, ShardCollector};
 use super::{LATE_SHARD_TIMEOUT_MS, SUSPICION_MS};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
 use crate::aggregation::topology::Topology;
+use crate::aggregation::well_formed::WellFormedBundle;
 use crate::chain::fetch_queue::{FetchQueue, FetchReason, URGENT_SPACING_MS};
 use crate::chain::message::bundle::MAX_BUNDLE_BATCHES;
 use crate::chain::pacemaker::Pacemaker;
@@ -100,7 +101,7 @@ pub(crate) struct Announced {
 }
 
 /// Returns the bytes from which the shards of `bundle` are made.
-pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
+pub(super) fn encode_payload(bundle: &WellFormedBundle) -> Vec<u8> {
     let batches = bundle
         .batches
         .iter()

@@ -13,6 +13,7 @@ use super::plan::Plan;
 use super::routes::{count_remote_recipients, list_omitted_peers};
 use super::shards::{create_empty_layout, create_shards};
 use crate::aggregation::ranking::Ranking;
+use crate::aggregation::well_formed::WellFormedBundle;
 use crate::chain::pacemaker::Pacemaker;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask, ShardLayout,
@@ -69,12 +70,17 @@ impl Relay {
 
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
     /// it fetch the bundle if it has recovered.
-    pub(super) fn send_copies(&mut self, step: &mut Step, ranking: &Ranking, bundle: Arc<Bundle>) {
+    pub(super) fn send_copies(
+        &mut self,
+        step: &mut Step,
+        ranking: &Ranking,
+        bundle: WellFormedBundle,
+    ) {
         let peers = step.list_reachable_peers();
         let signers = self.list_recent_signers(&peers);
         let omitted = list_omitted_peers(&step.membership, &ranking.topology, &peers, &signers);
         if omitted.is_empty() {
-            return step.broadcast(AggregationMessage::Bundle(bundle));
+            return step.broadcast(AggregationMessage::Bundle(bundle.into_inner()));
         }
         let notice = self.create_notice(
             ranking.get_time_ms(step),
@@ -86,7 +92,7 @@ impl Relay {
                 true => {
                     PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), None))
                 }
-                false => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+                false => AggregationMessage::Bundle(Arc::clone(&bundle)).into(),
             };
             step.send(member, message);
         }
@@ -100,7 +106,7 @@ impl Relay {
         step: &mut Step,
         pacemaker: &Pacemaker,
         ranking: &Ranking,
-        bundle: &Arc<Bundle>,
+        bundle: &WellFormedBundle,
     ) -> Option<()> {
         // Flooders can use up the relays' work limit for unexpected aggregators.
         let remote_weight =
@@ -151,7 +157,7 @@ impl Relay {
             groups.len() * shards.len() * shards[0].bytes.len() + tasks.len() * NOTICE_WIRE_BYTES;
         for (member, task) in tasks {
             let message = match member == step.member {
-                true => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+                true => AggregationMessage::Bundle(Arc::clone(bundle)).into(),
                 false => {
                     PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), task))
                 }

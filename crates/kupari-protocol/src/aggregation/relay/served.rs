@@ -10,13 +10,12 @@ use super::announced::encode_payload;
 use super::groups::Group;
 use super::shards::create_shards;
 use super::{BUNDLE_LIFETIME_MS, MAX_AWAITED_COUNT, MIN_AWAITED_COUNT};
-use crate::message::{
-    AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, Shard, ShardLayout,
-};
+use crate::aggregation::well_formed::WellFormedBundle;
+use crate::message::{AggregationMessage, BundleNotice, MAX_BUNDLE_BYTES, Shard, ShardLayout};
 
 pub(super) struct Served {
     pub notice: Arc<BundleNotice>,
-    pub bundle: Arc<Bundle>,
+    pub bundle: WellFormedBundle,
     /// Empty unless this member has sent the bundle through relays.
     pub groups: Arc<[Group]>,
     /// When the members of `groups` get the notice directly, because the bundle has no certificate.
@@ -51,7 +50,7 @@ impl ServedBundles {
         &mut self,
         now_ms: u64,
         notice: Arc<BundleNotice>,
-        bundle: Arc<Bundle>,
+        bundle: WellFormedBundle,
     ) -> &mut Served {
         self.0.retain(|served| served.notice.digest != notice.digest);
         while self.0.len() == MAX_AWAITED_COUNT
@@ -98,7 +97,7 @@ impl ServedBundles {
             return None;
         }
         let Some(mask) = mask.filter(|_| !served.get_shards().is_empty()) else {
-            return Some(AggregationMessage::RelayedBundle(served.bundle.clone()));
+            return Some(AggregationMessage::RelayedBundle(Arc::clone(&served.bundle)));
         };
         let requested =
             served.get_shards().iter().filter(|it| mask >> it.proof.leaf_index & 1 == 1);

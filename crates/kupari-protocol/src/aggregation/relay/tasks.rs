@@ -42,13 +42,17 @@ pub(super) fn verify_task(
     task: &RelayTask,
 ) -> Result<Vec<ReceivedShard>, InvalidData> {
     let plan = Plan::new(membership.registry.account_count(), layout.payload_bytes as usize);
-    let shards = Vec::from_iter(task.shards.iter().cloned().map(ReceivedShard::from));
-    let is_valid = (layout.data_count, layout.total_count) == (plan.data_count, plan.total_count)
+    let is_planned = (layout.data_count, layout.total_count) == (plan.data_count, plan.total_count)
         && task.recipients.iter().all(|member| membership.registry.contains(member))
-        && shards.len() <= get_max_shards_per_relay(&plan)
-        && task.shards.is_sorted_by(|left, right| left.proof.leaf_index < right.proof.leaf_index)
+        && task.shards.len() <= get_max_shards_per_relay(&plan);
+    if !is_planned {
+        return Err(InvalidData::OTHER_ACCOUNT_COUNT);
+    }
+    let shards = Vec::from_iter(task.shards.iter().cloned().map(ReceivedShard::from));
+    let is_valid = (task.shards)
+        .is_sorted_by(|left, right| left.proof.leaf_index < right.proof.leaf_index)
         && shards.iter().all(|shard| shard.matches_layout(layout));
-    is_valid.then_some(shards).ok_or(InvalidData::WRONG_RELAY_TASK)
+    is_valid.then_some(shards).ok_or(InvalidData("relay task does not match its notice"))
 }
 
 /// Sends the shards of `task` to its recipients, behind the signed notice if one of them carries that.

@@ -84,8 +84,8 @@ pub(crate) fn compare_head(
     let Some(own_head) = compare_header(step, chain, committed, &head.to_signed())? else {
         return Ok(Ok(()));
     };
-    if chain.verifier.verify_head(&head).is_err() {
-        return Ok(Err(InvalidData("invalid certificate")));
+    if let Err(error) = chain.verifier.verify_head(&head) {
+        return Ok(Err(InvalidData::from_certificate_error(error)));
     }
     let (header, own_header) = (head.header(), own_head.header());
     // The index falls with every answer, so the exchange ends.

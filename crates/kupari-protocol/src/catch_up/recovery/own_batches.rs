@@ -26,7 +26,10 @@ impl OwnBatches {
         locks: &[Arc<Batch>],
     ) -> Result<(), InvalidData> {
         if !Batch::verify_signatures(&step.membership, locks.iter().map(Arc::as_ref)) {
-            return Err(InvalidData("reported lock is not signed by this member"));
+            return Err(match step.has_current_key() {
+                true => InvalidData("reported lock is not signed by this member"),
+                false => InvalidData::UNKNOWN_KEY,
+            });
         }
         let mut tip = step.state().cut().get_tip(step.member);
         for batch in locks.iter().skip_while(|batch| step.is_applied(batch)) {

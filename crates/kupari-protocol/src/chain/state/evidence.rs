@@ -3,13 +3,23 @@
 //! A further proof of one kind against one payer is kept only if it is the first to implicate the payer or
 //! the first to implicate endorsers, or if it expires later, which bounds their memory.
 
+use std::io;
 use std::mem::discriminant;
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use kupari_types::ledger::FraudProof;
 use kupari_types::{AccountId, Batch, Generation, Head};
 
 use crate::state::MemberState;
+
+/// Decodes the proofs in a snapshot, without those that [`MemberState::keep_evidence`] would drop as malformed.
+pub(super) fn read_evidence(reader: &mut impl io::Read) -> io::Result<Vec<FraudProof>> {
+    let proofs = (0..u32::deserialize_reader(reader)?).map(|_| FraudProof::read_stored(reader));
+    let mut proofs = proofs.collect::<io::Result<Vec<_>>>()?;
+    proofs.retain(FraudProof::is_well_formed);
+    Ok(proofs)
+}
 
 impl MemberState {
     /// Returns whether `proof` would add to what the member holds and the ledger has done.
@@ -28,6 +38,7 @@ impl MemberState {
             _ => true,
         };
         is_key_known
+            && proof.is_well_formed()
             && (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
             && !proof.is_expired(&self.chain.ledger.governance)
             && !self.chain.evidence[self.find_evidence(payer)].iter().any(is_equivalent)

@@ -106,3 +106,33 @@ fn receipt_that_a_seal_has_omitted_is_refused() {
     let receipt = fixture.create_receipt(5);
     assert!(matches!(fixture.import_receipt(&receipt), Err(RequestError::InvalidReceipt(_))));
 }
+
+#[test]
+fn receipt_of_a_whole_row_delivers_the_payments_after_an_imported_one() {
+    let mut fixture = Fixture::new();
+    let payments =
+        [1, 2, 4].map(|it| (fixture.step.member, it, Remittance::new(it.to_string(), "".into())));
+    let row = fixture.network.pay_with_receipts(&mut fixture.payer_cut, PAYER, &payments).remove(0);
+    fixture.merge_cut();
+    for (receipt, expected) in [(row.select_payments(|_| true).remove(0), 1), (row, 7)] {
+        fixture.import_receipt(&receipt).unwrap();
+        fixture.run_scan();
+        assert_eq!(fixture.get_progress().0, expected);
+    }
+}
+
+#[test]
+fn certificate_of_every_unapplied_receipt_is_broadcast_with_its_own_header() {
+    let mut fixture = Fixture::new();
+    let [first, second, third] = [1, 2, 3].map(|amount| fixture.create_receipt(amount));
+    let head = third.to_head().certify_parent(&second.certified.header, second.signature).unwrap();
+    for receipt in [&first, &Receipt { certified: head.certified, ..second }] {
+        fixture.import_receipt(receipt).unwrap();
+    }
+    let payers = BTreeSet::from([PAYER]);
+    for expected in [third.certified, first.certified] {
+        fixture.importer.broadcast_certificate(&mut fixture.step, &payers);
+        let Some(Effect::Broadcast(message)) = fixture.step.effects.pop() else { panic!() };
+        assert_eq!(message, ChainMessage::Certified(expected.into()).into());
+    }
+}

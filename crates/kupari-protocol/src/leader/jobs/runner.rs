@@ -18,6 +18,7 @@ use crate::chain::Chain;
 use crate::feed::ancestor_paths::create_ancestor_proof;
 use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried_heads};
 use crate::feed::handler::FeedJob;
+use crate::feed::incoming::deliver_rest;
 use crate::feed::page_check::CheckedPage;
 use crate::feed::record::FeedRecord;
 use crate::feed::row_fetcher::{attach_unmatched, find_bare_receipts};
@@ -258,9 +259,7 @@ fn import_bare_receipts(
             break;
         }
         // As with a payer's page. The importer would wait for proof that no seal has omitted the batch.
-        if step.state().is_next_receipt(&receipt) {
-            step.record(FeedRecord::Deliver(receipt.clone()));
-        }
+        deliver_rest(step, receipt.clone());
         if step.state().has_reported_receipt(&receipt) {
             let index = Some(receipt.certified.header.index);
             step.record(FeedRecord::DropUnmatchedRemittances(receipt.payer(), index));

@@ -32,11 +32,12 @@ impl PackedPayments {
     }
 
     /// Packs a `list` that is [complete](SortedPayments::is_complete), and so can be restored exactly.
+    /// Any other list is restored as a different one.
     pub fn new(list: &SortedPayments) -> Self {
         let (payee_bits, amount_bits) = (list.layout.payee_bits, list.layout.amount_bits);
         let mut packed =
             Self::create_zeroed(payee_bits, amount_bits.max(MIN_AMOUNT_BITS), list.count);
-        for payment in list.iter() {
+        for payment in list.iter().filter(|payment| payment.offset < list.count) {
             let (start, shift) = packed.locate_row(payment.offset);
             let row = u128::from(payment.amount) << payee_bits | u128::from(payment.payee.0);
             let word = packed.read_word(start) | row << shift;
