@@ -54,8 +54,11 @@ impl Simulation {
     fn confirm_application(&mut self, name: &str) -> Outcome<Motion> {
         let keys = SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &name).0);
         let member = keys.create_member_record(name.to_owned(), DEPOSIT, BOND);
-        let terms =
-            ApplicationTerms { member, owner_key: None, addresses: vec!["host:1".to_owned()] };
+        let terms = ApplicationTerms {
+            member,
+            owner_key: None,
+            addresses: ["host:1", "host:2"].map(str::to_owned).into(),
+        };
         let digest = terms.compute_digest(&self.membership);
         let confirmation =
             Transaction::ConfirmApplication(terms.sign(&self.membership, &keys).into());
