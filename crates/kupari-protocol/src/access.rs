@@ -7,14 +7,17 @@
 pub(crate) mod actions;
 pub(crate) mod admission;
 pub(crate) mod record;
-mod refunds;
+pub(crate) mod refunds;
 pub(crate) mod request;
 pub(crate) mod state;
+#[cfg(test)]
+mod tests;
 pub(crate) mod tokens;
 
 use self::state::USAGE_INTERVAL_MS;
 use crate::api::{
-    AuditAction, AuditEntry, PaymentError, PaymentRequest, RequestError, TokenName, TokenPolicy,
+    AuditAction, AuditEntry, PaymentError, PaymentRequest, Permission, RequestError, TokenName,
+    TokenPolicy,
 };
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::step::Step;
@@ -34,13 +37,20 @@ impl Actor {
     }
 
     /// Fails while a wrong system clock could renew the token's daily limit.
-    pub fn check_clock(&self, step: &Step) -> Result<(), RequestError> {
+    fn check_clock(&self, step: &Step) -> Result<(), RequestError> {
         let has_daily_limit = self.find_policy(step).is_some_and(|it| it.max_daily.is_some());
         if has_daily_limit && step.clock.get_interval(step.now).get_width_ms() > USAGE_INTERVAL_MS {
             let reason = "the other members' clocks, which the token's daily limit depends on";
             return Err(RequestError::NotReady(reason.to_owned()));
         }
         Ok(())
+    }
+
+    /// A token of a configuration file that may cancel anything has the `pay` permission.
+    pub fn may_cancel_member_payment(&self, step: &Step) -> bool {
+        let accepted = [Permission::Pay, Permission::Approve, Permission::Admin];
+        self.find_policy(step)
+            .is_none_or(|policy| accepted.iter().any(|it| policy.permissions.contains(it)))
     }
 
     fn check_payment(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {

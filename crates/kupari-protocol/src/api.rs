@@ -149,6 +149,11 @@ impl RequestError {
         Self::NotReady(reason.to_owned())
     }
 
+    /// Returns the answer to a request whose token may have expired.
+    pub fn create_uncertain_expiry() -> Self {
+        Self::NotReady("the other members' clocks to show whether the token has expired".to_owned())
+    }
+
     /// Returns the answer to a request that the leader has not answered in time.
     pub fn create_leader_timeout() -> Self {
         Self::NotReady("a response from its leader".to_owned())

@@ -1,4 +1,3 @@
-# open:
 """`GET /v1/balance` omits a deposit that the same node has answered with 201.
 
 No fault is injected. With --control, each read follows its deposit by one second.

@@ -1,4 +1,3 @@
-# open:
 """A wrong clock renews a token's daily limit for payments with a quoted `Idempotency-Key` or with `check_version`.
 
 The node is cut off from the other members while its clock is 25 hours ahead. Both faults then end.

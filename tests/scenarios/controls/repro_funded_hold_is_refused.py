@@ -1,4 +1,3 @@
-# open:
 """A hold with `on_insufficient_funds: refuse` is refused because of its own reservation.
 
 Case 1 has no fault: each hold directly follows a confirmed deposit of its amount.

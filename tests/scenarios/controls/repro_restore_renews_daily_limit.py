@@ -1,4 +1,3 @@
-# open:
 """After a restore, a forgotten payment counts toward no daily limit if another token has resubmitted it.
 
 The payee is offline during the restore and no receipt backup has the id, so the resubmission precedes the recovery.

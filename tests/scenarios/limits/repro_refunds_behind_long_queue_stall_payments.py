@@ -1,4 +1,3 @@
-# open:
 """Each refund makes the leader sort its whole queue twice, so refunds stall all payments of a member with a long queue.
 
 The member has 240,000 scheduled payments. 200 clients each submit three refunds. A due and funded payment of the

@@ -1,4 +1,3 @@
-# open:
 """A repair that gives up a readable log must return every unfinished payment of it to the queue.
 
 The member has one node, whose `history` and `index/` are lost. With --control, the queued payment is no refund.

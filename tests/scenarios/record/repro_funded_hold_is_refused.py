@@ -1,4 +1,3 @@
-# open:
 """A hold with `on_insufficient_funds: refuse` reserves its funds, shows `waiting_on: release`, and is then refused.
 
 Its funds arrive while the member asks the network whether it has missed any. That check lasts 5 s while the ledger is down.

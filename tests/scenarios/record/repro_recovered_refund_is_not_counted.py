@@ -1,4 +1,3 @@
-# open:
 """A refund that a restored member gets back from its payee does not count against a second refund that is already queued.
 
 The payee is down during the restore, so the operator reconciles it. The second refund is accepted, and waits on `recovery`.

@@ -1,4 +1,3 @@
-# open:
 """After a restore, a payment that was refunded in full is refunded again.
 
 The second refund gets 503 while the member recovers its forgotten payments, and the client repeats it. A repeat that arrives

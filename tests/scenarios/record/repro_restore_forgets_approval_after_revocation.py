@@ -1,4 +1,3 @@
-# open:
 """After a restore, the queued payment of a revoked token of the configuration file is paid without an approval.
 
 The revocation made it wait for an approval. The restore keeps the revocation, but not that effect. A token that cannot

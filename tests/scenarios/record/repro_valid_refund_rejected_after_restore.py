@@ -1,4 +1,3 @@
-# open:
 """After a restore, the first refund of a received payment gets a permanent error that denies the payment.
 
 The refund gets 503 while the member fetches the payment again, and the client repeats it. A repeat that arrives after the

@@ -226,8 +226,8 @@ pub struct PrivateFields {
     #[serde(serialize_with = "crate::time::serialize_timestamp")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
-    /// The amount less the available balance. Present only if that is positive and the payment is
-    /// `queued`. Other queued payments may take new funds first.
+    /// The amount less the available balance. Present only if that is positive, the payment is
+    /// `queued` and the token has the `read` permission. Other queued payments may take new funds first.
     #[serde(default, skip_serializing_if = "is_zero", with = "minor_units")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]*$")]
     pub shortfall_minor: u64,
@@ -274,7 +274,7 @@ impl PrivateFields {
         Some(match (waiting_on, self.process_after) {
             (None, _) => refusal_reason?.to_string(),
             (Some(WaitingOn::ProcessAfter), Some(time)) => format!("scheduled for {time}"),
-            (Some(WaitingOn::Funds), _) => {
+            (Some(WaitingOn::Funds), _) if self.shortfall_minor > 0 => {
                 format!("waiting on funds, shortfall {}", format_decimal(self.shortfall_minor))
             }
             (Some(waiting_on), _) => format!("waiting on {waiting_on}"),

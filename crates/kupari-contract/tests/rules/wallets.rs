@@ -137,7 +137,8 @@ fn redemption_needs_the_owner_and_the_issuer_and_executes_once() {
     fixture.assert_applied(ISSUER, create_credit(1, PAYER, 70));
     let (membership, keys) = (fixture.network.membership.clone(), fixture.network.keys.clone());
     let sign = |signer: AccountId, action| {
-        let request = OwnerRequest { account: PAYER, serial: 0, expiry_height: CLOSING_WINDOW, action };
+        let request =
+            OwnerRequest { account: PAYER, serial: 0, expiry_height: CLOSING_WINDOW, action };
         request.sign(&membership, keys[signer.index()].as_ref())
     };
     let create_request =

@@ -111,20 +111,21 @@ fn create_entry(time_ms: u64, actor: &TokenName, action: &str) -> AuditEntry {
     }
 }
 
+fn get_action_name(kind: ActionKind) -> &'static str {
+    match kind {
+        ActionKind::Approve => "payment.approved",
+        ActionKind::Release => "payment.released",
+        ActionKind::Confirm => "payment.confirmed",
+        ActionKind::Cancel => "payment.cancelled",
+        ActionKind::RequireApproval => "payment.suspended",
+    }
+}
+
 /// Returns the entries of the payment `row`, newest first.
 fn list_payment_entries(node: &NodeHandle, row: &Row<'_>) -> Vec<AuditEntry> {
     let options = row.options.clone().unwrap_or_default();
     let actions = options.controls().into_iter().flat_map(|controls| &controls.actions).rev();
-    let actions = actions.map(|action| {
-        let name = match action.kind {
-            ActionKind::Approve => "payment.approved",
-            ActionKind::Release => "payment.released",
-            ActionKind::Confirm => "payment.confirmed",
-            ActionKind::Cancel => "payment.cancelled",
-            ActionKind::RequireApproval => "payment.suspended",
-        };
-        create_entry(action.time_ms, &action.actor, name)
-    });
+    let actions = actions.map(|it| create_entry(it.time_ms, &it.actor, get_action_name(it.kind)));
     let origin = if row.options.is_some() { "payment.submitted" } else { "payment.recovered" };
     let entries = actions.chain([create_entry(row.accepted_at_ms, &options.created_by, origin)]);
     let add_payment = |entry| AuditEntry {
@@ -154,6 +155,12 @@ fn convert_change(node: &NodeHandle, time_ms: u64, change: core::AuditEntry) -> 
         AuditAction::SetBalanceAlert(Some(alert)) => {
             AuditEntry { amount_minor: Some(alert.low_below), ..create_entry("alert.set", None) }
         }
+        AuditAction::ReplacedAction { id, payee, amount, kind, time_ms } => AuditEntry {
+            timestamp: to_timestamp(time_ms),
+            payee: Some(get_name(node, payee)),
+            amount_minor: Some(amount),
+            ..create_entry(get_action_name(kind), Some(id))
+        },
         AuditAction::Settle => create_entry("settlement.requested", None),
         AuditAction::EndAbstention => create_entry("abstention.ended", None),
         AuditAction::Deposit { id, amount } => {

@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use kupari_client::api::ErrorCode;
 use kupari_protocol::api::{
     AccessError, AccessRequest, Credential, Operation, Permission, RequestError, Response, Token,
-    TokenHash,
+    TokenHash, TokenName,
 };
 
 use super::error::ApiError;
@@ -71,7 +71,14 @@ impl TokenSet {
         Some(tokens.records.iter().find(|record| record.name == name)?.sha256)
     }
 
-    /// Fails if this node's copy of the replicated tokens shows that `credential` is revoked or has expired.
+    /// Reads the configuration file now, and returns its tokens.
+    pub(super) fn load_credentials(&self) -> anyhow::Result<Vec<Credential>> {
+        let mut tokens = self.lock_configured();
+        tokens.reload_records()?;
+        Ok(tokens.records.iter().map(create_credential).collect())
+    }
+
+    /// Fails if this node's copy of the replicated tokens shows that `credential` is revoked.
     fn check_replicated(&self, credential: &Credential) -> Result<(), ApiError> {
         match credential.is_configured {
             true if self.replicated.is_revoked(&credential.hash) => {
@@ -86,18 +93,25 @@ impl TokenSet {
         let found = if is_configured {
             let tokens = self.lock_configured();
             let record = tokens.records.iter().find(|record| record.sha256 == hash);
-            record.map(|TokenRecord { name, scope, .. }| {
-                let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
-                (if name.is_empty() { "unnamed" } else { name }.into(), Grant::Scope(*scope))
-            })
+            record.map(|record| (create_credential(record), Grant::Scope(record.scope)))
         } else {
-            let token = self.replicated.find_token(&hash);
-            let token = token.filter(|token| !token.policy.is_expired(read_unix_time_ms()));
-            token.map(|token| (token.name.clone(), Grant::Token(token)))
+            self.replicated.find_token(&hash).map(|token| {
+                (Credential { name: token.name.clone(), hash, is_configured }, Grant::Token(token))
+            })
         };
-        let (name, grant) = found.ok_or(RequestError::from(AccessError::InvalidToken))?;
-        Ok(Caller { credential: Credential { name, hash, is_configured }, grant })
+        let (credential, grant) = found.ok_or(RequestError::from(AccessError::InvalidToken))?;
+        Ok(Caller { credential, grant, checked_signs: ExpirySigns::default() })
     }
+}
+
+/// Returns the name that payments record for a token with this `name` in a configuration file.
+pub(super) fn shorten_name(name: &str) -> TokenName {
+    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+    if name.is_empty() { "unnamed" } else { name }.into()
+}
+
+fn create_credential(record: &TokenRecord) -> Credential {
+    Credential { name: shorten_name(&record.name), hash: record.sha256, is_configured: true }
 }
 
 impl ConfiguredTokens {
@@ -124,6 +138,15 @@ fn reject_token(detail: &str) -> ApiError {
 pub(super) struct Caller {
     pub credential: Credential,
     pub grant: Grant,
+    /// The signs when the request began, which did not stop it.
+    checked_signs: ExpirySigns,
+}
+
+/// Why a token may have expired. Only the leader decides that, because this node's clock may be wrong.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct ExpirySigns {
+    is_marked_by_leader: bool,
+    is_past_by_system_clock: bool,
 }
 
 /// The source of a caller's permissions.
@@ -150,25 +173,71 @@ impl Caller {
         if !is_configured && cache.find_token(&hash).is_none() {
             cache.refresh_since(Instant::now(), CALL_TIMEOUT).await?;
         }
-        let caller = api.tokens.find_caller(hash, is_configured)?;
+        let mut caller = api.tokens.find_caller(hash, is_configured)?;
         match cache_use {
             CacheUse::IfKnown => api.tokens.check_replicated(&caller.credential)?,
             CacheUse::WithoutLeader => caller.check_revocation(api).await?,
-            CacheUse::Never => {
-                cache.renew_lease(&caller.credential, CALL_TIMEOUT).await?;
-                caller.reauthenticate(&api.tokens)?;
-            }
+            CacheUse::Never => caller.renew_authentication(api).await?,
         }
+        caller.checked_signs = caller.find_expiry_signs(&api.tokens);
         register_caller(caller.clone());
         assign_token(hash)?;
         api.request_quota.charge_units(hash, 1)?;
         Ok(caller)
     }
 
-    /// Fails if the token is revoked. Unless a leader answers in time, it relies on the latest copy.
+    /// Fails if the token has expired, or its revocation was answered before this call. A handler that
+    /// passes no token to the leader repeats this after its body, which the client can delay.
+    pub(super) async fn renew_authentication(&self, api: &Api) -> Result<(), ApiError> {
+        api.tokens.replicated.renew_lease(&self.credential, CALL_TIMEOUT).await?;
+        self.check_configuration(&api.tokens)?;
+        api.tokens.check_replicated(&self.credential)?;
+        Ok(self.check_expiry(api).await?)
+    }
+
+    /// Fails if the token is revoked or has expired. Unless a leader decides that in time, it relies on
+    /// the latest copy and the system clock.
     pub(super) async fn check_revocation(&self, api: &Api) -> Result<(), ApiError> {
-        _ = api.tokens.replicated.renew_lease(&self.credential, STATUS_TIMEOUT).await;
-        self.reauthenticate(&api.tokens)
+        let check_token = async {
+            api.tokens.replicated.renew_lease(&self.credential, STATUS_TIMEOUT).await?;
+            self.check_expiry(api).await
+        };
+        let result = tokio::time::timeout(STATUS_TIMEOUT, check_token).await;
+        self.check_configuration(&api.tokens)?;
+        api.tokens.check_replicated(&self.credential)?;
+        match result.unwrap_or_else(|_| Err(RequestError::create_leader_timeout())) {
+            Err(error @ RequestError::Access(_)) => Err(error.into()),
+            Err(error) if self.find_expiry_signs(&api.tokens).is_past_by_system_clock => {
+                Err(error.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn find_expiry_signs(&self, tokens: &TokenSet) -> ExpirySigns {
+        match &self.grant {
+            Grant::Token(token) if token.policy.expires_at_ms.is_some() => ExpirySigns {
+                is_marked_by_leader: tokens.replicated.is_revoked(&token.hash),
+                is_past_by_system_clock: token.policy.is_expired(read_unix_time_ms()),
+            },
+            _ => ExpirySigns::default(),
+        }
+    }
+
+    /// Asks the leader if the token may have expired.
+    async fn check_expiry(&self, api: &Api) -> Result<(), RequestError> {
+        let signs = self.find_expiry_signs(&api.tokens);
+        if signs != ExpirySigns::default() {
+            api.tokens.replicated.present_token(self.credential.clone()).await?;
+        }
+        if signs.is_marked_by_leader {
+            // The mark was outdated, and would hide the one that ends this request.
+            api.tokens.replicated.refresh_since(Instant::now(), CALL_TIMEOUT).await?;
+            if self.find_expiry_signs(&api.tokens).is_marked_by_leader {
+                return Err(RequestError::create_uncertain_expiry());
+            }
+        }
+        Ok(())
     }
 
     /// Authenticates a token from a URL. Proxies log URLs, so it must not be able to pay.
@@ -248,11 +317,18 @@ impl Caller {
         result
     }
 
-    /// Fails if the token has been revoked, or has lost scope, since the request began.
+    /// Fails if the token has been revoked, has lost scope or may have expired since the request began.
     pub(super) fn reauthenticate(&self, tokens: &TokenSet) -> Result<(), ApiError> {
         tokens.replicated.refresh_in_background();
         self.check_configuration(tokens)?;
-        tokens.check_replicated(&self.credential)
+        tokens.check_replicated(&self.credential)?;
+        let (signs, checked) = (self.find_expiry_signs(tokens), self.checked_signs);
+        if signs.is_marked_by_leader && !checked.is_marked_by_leader
+            || signs.is_past_by_system_clock && !checked.is_past_by_system_clock
+        {
+            return Err(RequestError::create_uncertain_expiry().into());
+        }
+        Ok(())
     }
 
     /// Fails if the configuration file has lost the token, or lowered its scope, since the request began.
@@ -267,7 +343,12 @@ impl Caller {
 fn needs_read_permission(method: &Method, path: &str) -> bool {
     let is_open = matches!(path, "/v1/status" | "/v1/members" | "/v1/accounts" | "/v1/token")
         || path.starts_with("/v1/payments/");
-    method.is_safe() && !is_open || path.starts_with("/v1/payment-checks")
+    is_read(method, path) && !is_open
+}
+
+/// Returns whether the request changes nothing.
+pub(super) fn is_read(method: &Method, path: &str) -> bool {
+    method.is_safe() || path.starts_with("/v1/payment-checks")
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {

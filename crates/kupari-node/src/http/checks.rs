@@ -12,13 +12,13 @@ use kupari_client::api::{
 use kupari_protocol::api::{
     CheckVersion, Failure, HoldReason, ListQuery, Listing, Operation, PaymentError, PaymentRequest,
     PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError, Response,
-    WaitingOn, is_path_safe,
+    WaitingOn,
 };
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 
-use super::authorization::{Caller, Grant};
+use super::authorization::Caller;
 use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
@@ -49,7 +49,7 @@ type ParsedRows = Vec<Result<PaymentRequest, ApiError>>;
 /// Check payments against earlier ones
 ///
 /// Takes the body of a bulk submission, and pays nothing. Each result says whether the row's id is
-/// in use, whether it exceeds a limit of the token, and whether it seems to repeat a payment with another id. A payment that is submitted
+/// in use, whether a submission would reject it, and whether it seems to repeat a payment with another id. A payment that is submitted
 /// during the call may not be considered. While a row may repeat a payment that the member forgot in a
 /// rollback, the call gets `not_ready`.
 #[utoipa::path(
@@ -124,6 +124,7 @@ async fn read_rows(
     body: Body,
 ) -> Result<(ParsedRows, [Reservation; 2]), ApiError> {
     let (body, body_reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.read_budget).await?;
+    caller.renew_authentication(api).await?;
     let row_count = split_rows(&body)?.len();
     let row_reservation = api.read_budget.reserve((row_count + PAGE_LIMIT) * ROW_BYTES)?;
     let shared_api = api.clone();
@@ -214,8 +215,6 @@ fn check_ids(
             row.check.error = find_conflict(&request, &payment, true);
             if failure.is_some() {
                 row.check.existing = Some(convert_row(&api.node, payment.into()).into());
-            } else if !is_path_safe(&request.remittance.id) {
-                row.check.error = Some(ApiError::from(PaymentError::InvalidId).0.into());
             }
             failure.is_none()
         };
@@ -227,15 +226,12 @@ fn check_ids(
     rows.collect()
 }
 
-/// Sets the error of each new row that the limits of `caller` would refuse.
+/// Sets the error of each new row that the leader would not admit from `caller`.
 async fn add_limit_errors(
     api: &Api,
     caller: &Caller,
     rows: &mut [CheckedRow],
 ) -> Result<(), ApiError> {
-    if !matches!(&caller.grant, Grant::Token(token) if token.policy.has_limits()) {
-        return Ok(());
-    }
     let new_rows =
         rows.iter_mut().filter(|row| row.check.error.is_none() && row.check.existing.is_none());
     let (payments, checks): (Vec<_>, Vec<_>) =

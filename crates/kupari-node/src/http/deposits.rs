@@ -8,22 +8,23 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use kupari_client::api::{Deposit, ErrorCode, NewDeposit};
 use kupari_client::{LedgerClient, LedgerError, Sender};
-use kupari_protocol::api::{Operation, Permission, RequestError};
+use kupari_protocol::api::{AccountRequest, Operation, Permission, RequestError, Response};
 use kupari_types::ledger::Transaction;
 use kupari_types::{Digest, Domain, MAX_ID_BYTES};
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, Query, WaitMs, read_body};
 use super::json::parse_object;
-use super::{ApiState, CALL_TIMEOUT};
+use super::{Api, ApiState, CALL_TIMEOUT};
 use crate::Setup;
 use crate::ledger_link::ViewStore;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
+const BALANCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a node needs to send a transaction in its member's name.
 pub struct LedgerAccess {
@@ -49,8 +50,8 @@ pub(super) struct DepositParameters {
 #[utoipa::path(
     post, path = "/v1/deposits", tag = "account", params(DepositParameters), request_body = NewDeposit,
     responses(
-        (status = 201, description = "The ledger has executed the deposit.", body = Deposit),
-        (status = 202, description = "The deposit waits for a block.", body = Deposit),
+        (status = 201, description = "The ledger has executed the deposit, and the balance includes it.", body = Deposit),
+        (status = 202, description = "The deposit waits for a block, or the member for that block.", body = Deposit),
     ),
 )]
 pub(super) async fn submit_deposit(
@@ -89,10 +90,26 @@ pub(super) async fn submit_deposit(
         .unwrap_or(Err(LedgerError::Timeout(CALL_TIMEOUT)))?;
     let wait_ms = parameters.wait.map_or(DEFAULT_WAIT_MS, |wait| wait.0);
     let execution = client.wait_for_execution(sender, &transaction, status);
-    let ledger_height =
-        timeout(Duration::from_millis(wait_ms.into()), execution).await.ok().transpose()?;
+    let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
+    let ledger_height = match timeout_at(deadline, execution).await.ok().transpose()? {
+        Some(height) => wait_for_balance(&api, height, deadline).await.then_some(height),
+        None => None,
+    };
     let status = if ledger_height.is_some() { StatusCode::CREATED } else { StatusCode::ACCEPTED };
     Ok((status, Json(Deposit { id, amount_minor: amount, ledger_height })))
+}
+
+/// Returns whether the member's balance includes the block at `height` by `deadline`. Reads it at least once.
+async fn wait_for_balance(api: &Api, height: u64, deadline: Instant) -> bool {
+    loop {
+        let result = api.call(AccountRequest::GetBalance.into()).await;
+        if matches!(result, Ok(Response::Balance(balance)) if balance.ledger_height >= height) {
+            return true;
+        } else if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(BALANCE_POLL_INTERVAL).await;
+    }
 }
 
 impl From<LedgerError> for ApiError {

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::atomic::reject_request;
 use super::request_log::get_request_id;
+use super::revocation::lacks_read_permission;
 
 /// Error texts quote the client's input, so they are truncated to bound a bulk response.
 const MAX_TEXT_CHARS: usize = 256;
@@ -75,6 +76,10 @@ impl From<RequestError> for ApiError {
             RequestError::UnknownCursor => Self::new(ErrorCode::UnknownCursor, "after", error),
             RequestError::InvalidReceipt(_) => Self::new(ErrorCode::InvalidReceipt, "proof", error),
             RequestError::AtomicRow(index, error) => reject_request(index as usize, error.into()),
+            RequestError::Access(AccessError::BeyondLimits(
+                _,
+                error @ PaymentError::RefundLimit { .. },
+            )) => error.into(),
             RequestError::Access(error) => {
                 let (code, field) = match error {
                     AccessError::InvalidToken => (ErrorCode::Unauthenticated, "Authorization"),
@@ -105,6 +110,10 @@ impl From<PaymentError> for ApiError {
                 (ErrorCode::LimitExceeded, "amount_minor")
             }
             PaymentError::UnknownOriginal => (ErrorCode::InvalidField, "refund_of"),
+            PaymentError::RefundLimit { .. } if lacks_read_permission() => {
+                let detail = "amount_minor exceeds what earlier refunds leave of the payment";
+                return Self::new(ErrorCode::RefundExceeded, "amount_minor", detail);
+            }
             PaymentError::RefundLimit { .. } => (ErrorCode::RefundExceeded, "amount_minor"),
             PaymentError::TooManyRefunds { .. } => (ErrorCode::RequestTooLarge, "refund_of"),
             PaymentError::UnverifiableRefund => (ErrorCode::NotReady, "refund_of"),

@@ -326,9 +326,10 @@ pub(super) async fn cancel_payment(
         let ApiError(problem) = ApiError::new(ErrorCode::IdConflict, "id", detail);
         return Err(ApiError(Problem { payment_id: Some(payment.id.into()), ..problem }));
     }
-    if payment.payee == Genesis::LEDGER_NAME {
-        caller.require_any_permission(&WITHDRAWAL_CANCEL_PERMISSIONS)?;
-    }
+    caller.require_any_permission(match payment.payee == Genesis::LEDGER_NAME {
+        true => &WITHDRAWAL_CANCEL_PERMISSIONS,
+        false => &[Permission::Pay, Permission::Approve],
+    })?;
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),
         // A permanent error would tell the client that the payment has left the queue.
@@ -390,8 +391,8 @@ fn is_not_found(result: &Result<Payment, ApiError>) -> bool {
 /// Confirm a held payment
 ///
 /// States that the payment was neither cancelled nor paid before a rollback, and so releases it if it
-/// has `waiting_on: confirmation`. Returns the payment in any status. Requires the `pay` permission, or
-/// `withdraw` for the payee `ledger`.
+/// has `waiting_on: confirmation`. Returns the payment in any status. A refund is checked against its
+/// original again. Requires the `pay` permission, or `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/confirm", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),

@@ -14,9 +14,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use kupari_client::api::{ErrorCode, Problem};
+use kupari_protocol::api::Permission;
 
 use super::ApiState;
-use super::authorization::Caller;
+use super::authorization::{Caller, is_read};
 use super::error::ApiError;
 
 /// How often a request that is waiting authenticates again.
@@ -30,6 +31,14 @@ tokio::task_local! {
 /// Makes the rest of the current request depend on the token of `caller`.
 pub(super) fn register_caller(caller: Caller) {
     CALLER.with(|cell| _ = cell.set(caller));
+}
+
+/// Returns whether the current request's caller is known to lack the `read` permission. Its answers
+/// then omit the figures that would reveal the balance or a received amount.
+pub(super) fn lacks_read_permission() -> bool {
+    let result =
+        CALLER.try_with(|cell| cell.get().is_some_and(|it| !it.has_permission(Permission::Read)));
+    result == Ok(true)
 }
 
 /// Runs `future` until `check_token` fails, which is called before each poll of `future`, and at
@@ -57,7 +66,7 @@ pub(super) async fn enforce_revocation(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_read = request.method().is_safe();
+    let is_read = is_read(request.method(), request.uri().path());
     let handler = async { (next.run(request).await, CALLER.with(|cell| cell.get().cloned())) };
     let guarded_handler = run_until_revoked(handler, || {
         // The leader decides whether a revoked token may change anything, and its refusal is definite.

@@ -8,13 +8,18 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use kupari_protocol::api::{AccessRequest, Credential, RequestError, Response, Token, TokenHash};
+use kupari_protocol::api::{
+    AccessRequest, Credential, Operation, QueueRequest, REGISTRATION_GRACE_MS, RequestError,
+    Response, Token, TokenHash,
+};
 
 use super::CALL_TIMEOUT;
 use crate::handle::NodeHandle;
 
 /// How long after the start of a refresh its result is valid.
 const LEASE: Duration = Duration::from_millis(750);
+// A token that is created after the answer to a revocation must be a new one.
+const _: () = assert!(LEASE.as_millis() >= REGISTRATION_GRACE_MS as u128);
 /// The age at which a copy that is in use is refreshed. It bounds the time for which an open stream
 /// outlives its token while the leader answers.
 const MAX_AGE: Duration = Duration::from_millis(500);
@@ -55,7 +60,8 @@ impl TokenCache {
         self.lock_table().tokens.get(hash).cloned()
     }
 
-    /// Returns whether the token of a configuration file with this `hash` is known to be revoked.
+    /// Returns whether the token of a configuration file with this `hash` is known to be revoked,
+    /// or the replicated one may have expired.
     pub fn is_revoked(&self, hash: &TokenHash) -> bool {
         self.lock_table().revoked_hashes.contains(hash)
     }
@@ -77,6 +83,14 @@ impl TokenCache {
             return Ok(());
         }
         self.refresh_since(start, timeout).await
+    }
+
+    /// Has the leader authenticate `credential`, and register it if it is from a configuration file.
+    pub async fn present_token(&self, credential: Credential) -> Result<(), RequestError> {
+        let no_operation = Operation::Queue(QueueRequest::FindIdFailures(Vec::new()));
+        let request = AccessRequest::Execute(credential, no_operation);
+        let result = tokio::time::timeout(CALL_TIMEOUT, self.node.call(request.into())).await;
+        result.unwrap_or_else(|_| Err(RequestError::create_leader_timeout())).map(drop)
     }
 
     /// Returns once the copy has every change from before `start`.

@@ -7,12 +7,12 @@ use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use kupari_client::api::{self as json, ErrorCode, NewToken, Token, TokenList};
 use kupari_protocol::api::{
-    self as core, AccessError, AccessRequest, Operation, Permission, RequestError, Response,
-    TokenPolicy,
+    self as core, AccessError, AccessRequest, AccountRequest, Operation, Permission, RequestError,
+    Response, TokenPolicy,
 };
 
 use super::ApiState;
-use super::authorization::{Caller, Grant};
+use super::authorization::{Caller, Grant, shorten_name};
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, read_body};
 use super::json::parse_object;
@@ -20,7 +20,7 @@ use super::payments::find_payee;
 use super::token::{REPLICATED_PREFIX, create_secret, hash_token};
 use super::token_cache::wait_for_lease_expiry;
 use super::views::get_name;
-use crate::clock::{read_unix_time_ms, to_timestamp, to_unix_ms};
+use crate::clock::{to_timestamp, to_unix_ms};
 use crate::handle::NodeHandle;
 
 const MAX_NAME_BYTES: usize = 64;
@@ -69,6 +69,16 @@ pub(super) async fn create_token(
     if api.tokens.find_configured_hash(&request.name).is_some() {
         return Err(RequestError::from(AccessError::NameInUse(name)).into());
     }
+    if policy.expires_at_ms.is_some() {
+        // The leader corrects its clock with those of the other members.
+        let Response::Balance(balance) = api.call(AccountRequest::GetBalance.into()).await? else {
+            return Err(ApiError::unexpected_response());
+        };
+        if policy.is_expired(balance.time_ms) {
+            let detail = "expires_at must be in the future";
+            return Err(ApiError::new(ErrorCode::InvalidField, "expires_at", detail));
+        }
+    }
     let secret = create_secret(REPLICATED_PREFIX);
     let operation = Operation::CreateToken { name, hash: hash_token(&secret), policy };
     let Response::Token(token) = caller.execute(&api, operation).await? else {
@@ -102,8 +112,8 @@ pub(super) async fn list_tokens(
 /// Revoke a token
 ///
 /// Once this returns, the token gets 401 on every node, also after a restore. The queued payments that
-/// it has submitted, approved or released wait on `approval`. That includes a token of this node's
-/// configuration file. Requires the `admin` permission.
+/// it has submitted, approved or released wait on `approval`. That includes the tokens with this name
+/// in the configuration files of all nodes. Requires the `admin` permission.
 #[utoipa::path(
     delete, path = "/v1/tokens/{name}", tag = "access",
     params(("name" = String, Path, description = "The token's name.", example = "erp")),
@@ -117,7 +127,7 @@ pub(super) async fn revoke_token(
 ) -> Result<StatusCode, ApiError> {
     caller.require_permission(Permission::Admin)?;
     let configured_hash = api.tokens.find_configured_hash(&name);
-    let operation = Operation::RevokeToken { name: name.as_str().into(), configured_hash };
+    let operation = Operation::RevokeToken { name: shorten_name(&name), configured_hash };
     match caller.execute(&api, operation).await {
         Err(RequestError::NotFound) => {
             return Err(ApiError::new(
@@ -148,8 +158,7 @@ fn parse_policy(node: &NodeHandle, token: &NewToken) -> Result<TokenPolicy, ApiE
     } else if token.payees.as_ref().is_some_and(Vec::is_empty) {
         Some(("payees", "payees must not be empty; omit it to allow every payee"))
     } else {
-        let is_past = expires_at_ms.is_some_and(|time_ms| time_ms <= read_unix_time_ms());
-        is_past.then_some(("expires_at", "expires_at must be in the future"))
+        None
     };
     if let Some((field, detail)) = error {
         return Err(ApiError::new(ErrorCode::InvalidField, field, detail));

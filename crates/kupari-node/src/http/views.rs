@@ -11,6 +11,7 @@ use kupari_protocol::api::{
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{AccountId, Genesis, Remittance};
 
+use super::revocation::lacks_read_permission;
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
 use crate::reports::{convert_waiting_on, summarize_statement};
@@ -101,7 +102,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
     match view.status {
         PaymentStatus::Queued { expires_at_ms, shortfall, .. } => {
             payment.private.expires_at = expires_at_ms.map(to_timestamp);
-            payment.private.shortfall_minor = shortfall;
+            payment.private.shortfall_minor = if lacks_read_permission() { 0 } else { shortfall };
         }
         PaymentStatus::Pending { sequence } => {
             (payment.status, payment.sequence) = (json::PaymentStatus::Pending, Some(sequence));

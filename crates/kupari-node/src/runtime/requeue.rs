@@ -31,8 +31,8 @@ async fn requeue_payments(setup: Arc<Setup>, node: NodeHandle) -> Result<()> {
     let data_directory = setup.config.data_directory.clone();
     let (payments, failure_count) =
         spawn_blocking(move || read_unfinished_payments(&setup)).await??;
-    let mut rejected_count = 0;
-    for chunk in payments.chunks(CHUNK_PAYMENT_COUNT) {
+    let (mut rejected_count, mut last_error) = (0, None);
+    for chunk in split_into_chunks(&payments) {
         let results = loop {
             let request = QueueRequest::Requeue { payments: chunk.to_vec(), failure_count };
             match node.call(Request::Queue(request)).await {
@@ -43,14 +43,34 @@ async fn requeue_payments(setup: Arc<Setup>, node: NodeHandle) -> Result<()> {
         };
         for error in results.into_iter().filter_map(Result::err) {
             match error {
-                PaymentError::QueueFull => rejected_count += 1,
-                error => warn!(?error, "cannot requeue a payment of the discarded log"),
+                // The member has another payment with the id, which its client sees instead.
+                PaymentError::IdConflict { id, .. } => {
+                    warn!(id, "a payment of the discarded log has been replaced")
+                }
+                error => (rejected_count, last_error) = (rejected_count + 1, Some(error)),
             }
         }
     }
-    anyhow::ensure!(rejected_count == 0, "the queue has no capacity for {rejected_count} of them");
+    if let Some(error) = last_error {
+        anyhow::bail!("the member has rejected {rejected_count} of them: {error}");
+    }
     info!(payment_count = payments.len(), "requeued the payments of the discarded log");
     Ok(spawn_blocking(move || remove_discarded_log(&data_directory)).await??)
+}
+
+/// Splits no atomic group, whose first part the member would refuse as incomplete.
+fn split_into_chunks(payments: &[PaymentRequest]) -> impl Iterator<Item = &[PaymentRequest]> {
+    let get_nonce = |payment: &PaymentRequest| Some(payment.options.get_group()?.nonce);
+    let mut length = 0;
+    payments.chunk_by(move |previous, next| {
+        length += 1;
+        let is_continued = length < CHUNK_PAYMENT_COUNT
+            || get_nonce(next).is_some() && get_nonce(next) == get_nonce(previous);
+        if !is_continued {
+            length = 0;
+        }
+        is_continued
+    })
 }
 
 /// Returns the discarded log's unfinished payments, and its number of failed ids.
@@ -60,4 +80,31 @@ fn read_unfinished_payments(setup: &Setup) -> Result<(Vec<PaymentRequest>, u64)>
     };
     let state = MemberState::from_stored_log(&setup.membership, setup.member, &stored)?;
     Ok((state.list_unfinished_payments(), state.get_failure_count()))
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_protocol::api::AtomicGroup;
+    use kupari_types::{AccountId, Remittance};
+
+    use super::*;
+
+    #[test]
+    fn chunk_ends_only_after_an_atomic_group() {
+        let payments = Vec::from_iter((0..2_500u32).map(|index| {
+            let remittance = Remittance::new(index.to_string(), String::new());
+            let mut request = PaymentRequest {
+                remittance,
+                payee: AccountId(1),
+                amount: 1,
+                options: <_>::default(),
+            };
+            request.options.controls_mut().group = (990..1_010).contains(&index).then(|| {
+                AtomicGroup { nonce: 1, index: index - 990, payment_count: 20, total_amount: 20 }
+            });
+            request
+        }));
+        let lengths = Vec::from_iter(split_into_chunks(&payments).map(<[_]>::len));
+        assert_eq!(lengths, [1_010, 1_000, 490]);
+    }
 }

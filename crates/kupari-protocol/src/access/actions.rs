@@ -3,8 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use super::Actor;
+use super::record::AccessRecord;
 use crate::api::{
-    AccessError, ActionKind, PaymentAction, PaymentControls, PaymentError, RequestError, TokenName,
+    AccessError, ActionKind, PaymentAction, PaymentControls, PaymentError, PaymentRequest,
+    RequestError, TokenName,
 };
 use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::record::PaymentsRecord;
@@ -44,7 +46,10 @@ pub(crate) fn record_action(
     if !queue_indexes.is_empty() {
         let action =
             PaymentAction { kind, actor: actor.name.clone(), time_ms: step.get_timestamp_ms() };
-        step.record(PaymentsRecord::ApplyAction(queue_indexes, action));
+        match step.is_version_9_active() {
+            true => step.record(AccessRecord::ReplaceAction(queue_indexes, action)),
+            false => step.record(PaymentsRecord::ApplyAction(queue_indexes, action)),
+        }
     }
 }
 
@@ -88,20 +93,32 @@ pub(crate) fn unblock_payments(
     Ok(())
 }
 
+/// Returns the tokens that have submitted, approved or released `request`, unless it waits for an approval.
+fn iter_authorizers(request: &PaymentRequest) -> impl Iterator<Item = &TokenName> {
+    let options = &request.options;
+    let actors =
+        [ActionKind::Approve, ActionKind::Release].map(|it| options.controls()?.find_actor(it));
+    let needs_approval = options.test_controls(|controls| controls.needs_approval);
+    actors.into_iter().flatten().chain([&options.created_by]).filter(move |_| !needs_approval)
+}
+
 /// Holds the queued payments that depend on the token `revoked_name`, which `actor` revokes.
 pub(super) fn require_new_approvals(step: &mut Step, actor: &Actor, revoked_name: &TokenName) {
     let state = step.state();
     let payments = state.outbox().queue().iter().filter(|&(&queue_index, payment)| {
-        let options = &payment.request.options;
-        let has_acted = |controls: &PaymentControls| {
-            let actors =
-                [ActionKind::Approve, ActionKind::Release].map(|it| controls.find_actor(it));
-            actors.contains(&Some(revoked_name))
-        };
-        (options.created_by == *revoked_name || options.test_controls(has_acted))
-            && !options.test_controls(|controls| controls.needs_approval)
+        iter_authorizers(&payment.request).any(|name| name == revoked_name)
             && is_changeable(state, queue_index)
     });
     let queue_indexes = payments.map(|(&queue_index, _)| queue_index).collect();
     record_action(step, actor, ActionKind::RequireApproval, queue_indexes);
+}
+
+/// Holds `request`, which is from a discarded log, if one of its tokens may have been revoked since.
+pub(crate) fn suspend_if_revoked(step: &Step, request: &mut PaymentRequest) {
+    if iter_authorizers(request).any(|name| step.state().access.revoked_names.contains(name)) {
+        let (kind, time_ms) = (ActionKind::RequireApproval, step.get_timestamp_ms());
+        let controls = request.options.controls_mut();
+        controls.apply_action(PaymentAction { kind, actor: TokenName::default(), time_ms });
+        controls.is_reserved = false;
+    }
 }

@@ -1,9 +1,10 @@
-//! The log records that change the member's tokens.
+//! The log records that change the member's tokens, and record what those do to payments.
 
 use super::state::TokenState;
-use crate::api::{Token, TokenHash, TokenName};
+use crate::api::{AuditAction, AuditEntry, PaymentAction, Token, TokenHash, TokenName};
 use crate::formats::define_tagged_enum;
-use crate::state::MemberState;
+use crate::history::HistoryBody;
+use crate::state::{HistorySink, MemberState, QueueIndex};
 
 /// The revoked names that are remembered, so that a repeated revocation succeeds.
 const MAX_REVOKED_NAMES: usize = 1_000;
@@ -16,11 +17,20 @@ define_tagged_enum! {
         CreateToken(Box<Token>) = 176,
         /// Removes the token with this name or, given a hash, refuses that token of a configuration file.
         RevokeToken(TokenName, Option<TokenHash>) = 177,
+        /// Since format version 9: notes a token of a node's configuration file.
+        RegisterToken(TokenName, TokenHash) = 178,
+        /// Since format version 9: applies an action to these queued payments. Each keeps only its latest
+        /// action of each kind, and the history gets the others.
+        ReplaceAction(Vec<QueueIndex>, PaymentAction) = 179,
     }
 }
 
 impl MemberState {
-    pub(crate) fn apply_access_record(&mut self, record: &AccessRecord) {
+    pub(crate) fn apply_access_record(
+        &mut self,
+        record: &AccessRecord,
+        history: &mut HistorySink<'_>,
+    ) {
         match record {
             AccessRecord::CreateToken(token) => {
                 let state = TokenState::new(Token::clone(token), self.outbox().next_queue_index());
@@ -28,7 +38,10 @@ impl MemberState {
             }
             AccessRecord::RevokeToken(name, configured_hash) => {
                 match configured_hash {
-                    Some(hash) => _ = self.access.revoked_hashes.insert(*hash),
+                    Some(hash) => {
+                        self.access.revoked_hashes.insert(*hash);
+                        self.access.configured_tokens.retain(|(_, other)| other != hash);
+                    }
                     None => _ = self.access.tokens.remove(name),
                 }
                 if self.access.revoked_names.len() == MAX_REVOKED_NAMES {
@@ -36,6 +49,33 @@ impl MemberState {
                 }
                 self.access.revoked_names.push_back(name.clone());
             }
+            AccessRecord::RegisterToken(name, hash) => {
+                self.access.configured_tokens.insert((name.clone(), *hash));
+            }
+            AccessRecord::ReplaceAction(queue_indexes, action) => {
+                queue_indexes.iter().for_each(|&index| self.replace_action(index, action, history));
+            }
+        }
+    }
+
+    fn replace_action(
+        &mut self,
+        queue_index: QueueIndex,
+        action: &PaymentAction,
+        history: &mut HistorySink<'_>,
+    ) {
+        let mut replaced = Vec::new();
+        self.payments.outbox.update_controls(queue_index, |controls| {
+            controls.apply_action(action.clone());
+            controls.is_reserved &= !controls.needs_approval;
+            replaced = controls.remove_replaced_actions(usize::MAX);
+        });
+        let request = &self.outbox().queue()[&queue_index].request;
+        for PaymentAction { kind, actor, time_ms } in replaced {
+            let (id, payee, amount) =
+                (request.remittance.id.clone(), request.payee, request.amount);
+            let action = AuditAction::ReplacedAction { id, payee, amount, kind, time_ms };
+            history.push(self.time_ms, || HistoryBody::Audit(AuditEntry { actor, action }.into()));
         }
     }
 }

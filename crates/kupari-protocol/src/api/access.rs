@@ -5,10 +5,14 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::AccountId;
 
-use super::{AccountRequest, BalanceAlert, PaymentError, PaymentRequest, QueueRequest};
+use super::{AccountRequest, ActionKind, BalanceAlert, PaymentError, PaymentRequest, QueueRequest};
 
 /// The most tokens that a member may have at once.
 pub const MAX_TOKEN_COUNT: usize = 1_000;
+
+/// For this long, a revocation also covers the tokens with its name that nodes present for the first time.
+/// A node needs less to notice a new token in its configuration file, and answers a revocation only later.
+pub const REGISTRATION_GRACE_MS: u64 = 750;
 
 /// The name of a token. A short one needs no allocation.
 pub type TokenName = smol_str::SmolStr;
@@ -85,7 +89,8 @@ pub struct TokenList {
     pub version: u64,
     /// By name, each with the amount that counts toward its [`TokenPolicy::max_daily`].
     pub tokens: Vec<(Token, u128)>,
-    /// The tokens of configuration files that are revoked for all nodes.
+    /// The tokens of configuration files that are revoked for all nodes, and those of `tokens` that may
+    /// have expired.
     pub revoked_hashes: BTreeSet<TokenHash>,
 }
 
@@ -111,7 +116,7 @@ pub enum Operation {
     Account(AccountRequest),
     /// Answered with [`Response::Token`](super::Response::Token). A repeat with the same `hash` changes nothing.
     CreateToken { name: TokenName, hash: TokenHash, policy: TokenPolicy },
-    /// Revokes the token `name`, or else the one of a configuration file with `configured_hash`.
+    /// Revokes the token `name`, those with that name in any node's configuration file, and `configured_hash`.
     /// Answered with [`Response::Done`](super::Response::Done) once no rollback can undo that.
     RevokeToken { name: TokenName, configured_hash: Option<TokenHash> },
     /// Approves all of these payments that wait for it, or none. Answered with [`Response::Done`](super::Response::Done).
@@ -123,7 +128,7 @@ pub enum Operation {
     /// Logs a deposit that the node is about to send. Answered with [`Response::Done`](super::Response::Done).
     LogDeposit { id: String, amount: u64 },
     /// Changes nothing. Answered with [`Response::LimitErrors`](super::Response::LimitErrors): for each
-    /// payment, the limit of the token that a submission of all of them would exceed.
+    /// payment, the error that it would get in a submission of all of them.
     CheckLimits(Vec<PaymentRequest>),
 }
 
@@ -165,5 +170,16 @@ pub enum AuditAction {
     SetBalanceAlert(Option<BalanceAlert>),
     Settle,
     EndAbstention,
-    Deposit { id: String, amount: u64 },
+    Deposit {
+        id: String,
+        amount: u64,
+    },
+    /// Since format version 9: an action that the payment `id` no longer records, because it has a later one of that kind.
+    ReplacedAction {
+        id: String,
+        payee: AccountId,
+        amount: u64,
+        kind: ActionKind,
+        time_ms: u64,
+    },
 }

@@ -91,4 +91,15 @@ impl PaymentControls {
         }
         self.actions.push(action);
     }
+
+    /// Removes and returns up to `limit` of the oldest actions that have a later one of their kind.
+    pub(crate) fn remove_replaced_actions(&mut self, limit: usize) -> Vec<PaymentAction> {
+        let mut later_counts = [0; ActionKind::RequireApproval as usize + 1];
+        self.actions.iter().for_each(|action| later_counts[action.kind as usize] += 1);
+        let replaced = self.actions.extract_if(.., |action| {
+            later_counts[action.kind as usize] -= 1;
+            later_counts[action.kind as usize] > 0
+        });
+        replaced.take(limit).collect()
+    }
 }

@@ -7,9 +7,8 @@ use kupari_types::{MAX_BATCH_REMITTANCE_BYTES, MAX_BATCH_ROWS};
 
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::find_id_failures;
-use crate::access::Actor;
 use crate::access::admission::Admission;
-use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, is_path_safe};
+use crate::api::{Failure, PaymentError, PaymentRequest, RequestError};
 use crate::history::IdState;
 use crate::state::Committed;
 use crate::step::Step;
@@ -24,7 +23,7 @@ pub(super) fn is_group(payments: &[PaymentRequest]) -> bool {
 pub(super) fn check_group(
     step: &Step,
     committed: &mut Committed<'_>,
-    actor: &Actor,
+    admission: &Admission<'_>,
     mut funds: ReservedFunds,
     payments: &mut [PaymentRequest],
 ) -> io::Result<Result<(), RequestError>> {
@@ -47,8 +46,7 @@ pub(super) fn check_group(
             false => RequestError::AtomicRow(index as u32, PaymentError::IdConflict { id, field }),
         }));
     }
-    let (mut admission, mut queue_size) =
-        (Admission::new(step, committed, actor, payments)?, QueueSize::new(step));
+    let (mut admission, mut queue_size) = (admission.clone(), QueueSize::new(step));
     let (mut remittance_bytes, mut payees) = (0, BTreeSet::new());
     Ok(payments.iter_mut().enumerate().try_for_each(|(index, request)| {
         // The room in the queue depends on whether the payment waits for an approval.
@@ -57,11 +55,9 @@ pub(super) fn check_group(
         remittance_bytes += request.remittance.count_bytes();
         payees.insert(request.payee);
         request.validate(&step.membership, step.member).map_err(create_error)?;
-        admission.check_limits(step, request).map_err(create_error)?;
+        admission.check_payment(step, request).map_err(create_error)?;
         admission.count_payment(request);
-        if !is_path_safe(&request.remittance.id) {
-            Err(create_error(PaymentError::InvalidId))
-        } else if index >= step.tuning.max_batch_payments
+        if index >= step.tuning.max_batch_payments
             || payees.len() > MAX_BATCH_ROWS
             || remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
         {

@@ -2,13 +2,15 @@
 //!
 //! Any of them may have been paid or cancelled after that log ended. A payment is queued only if the
 //! member could still recognize that. Otherwise it is refused, which its client sees in the feed.
+//! No limit applies again, except that of a refund at its confirmation.
 
 use std::io;
 use std::sync::Arc;
 
 use super::capacity::ReservedFunds;
 use super::submit::{Submit, accept_as_failed};
-use crate::access::Actor;
+use crate::access::actions::suspend_if_revoked;
+use crate::access::admission::Admission;
 use crate::api::{Failure, PaymentRequest};
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
@@ -37,9 +39,17 @@ pub(super) fn requeue_payments(
             let payment = AcceptedPayment { request, accepted_at_ms: step.get_timestamp_ms() };
             accept_as_failed(step, &Arc::new(payment), Failure::PossibleDuplicate);
         } else {
+            suspend_if_revoked(step, &mut request);
             requeued.push(request);
         }
     }
     let create_record = PaymentsRecord::AcceptUnconfirmed;
-    Submit::accept_with(step, committed, reserved_funds, &Actor::default(), requeued, create_record)
+    Submit::accept_with(
+        step,
+        committed,
+        reserved_funds,
+        Admission::for_requeue(),
+        requeued,
+        create_record,
+    )
 }

@@ -4,12 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use super::anchoring::Answer;
-use super::atomic::find_group_failure;
+use super::atomic::{check_group, find_group_failure, is_group};
 use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
 use crate::access::Actor;
 use crate::access::admission::Admission;
-use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, Response, is_path_safe};
+use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, Response};
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, MemberState};
@@ -26,7 +26,7 @@ pub(super) struct Submit {
     /// The number of leading rows that are known to have a final status.
     finished_count: usize,
     /// Whether a conflict of one row fails the whole request.
-    pub is_atomic: bool,
+    is_atomic: bool,
 }
 
 impl Submit {
@@ -36,24 +36,34 @@ impl Submit {
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
         actor: &Actor,
-        payments: Vec<PaymentRequest>,
-    ) -> io::Result<Self> {
-        Self::accept_with(step, committed, reserved_funds, actor, payments, PaymentsRecord::Accept)
+        mut payments: Vec<PaymentRequest>,
+    ) -> io::Result<Result<Self, RequestError>> {
+        let admission = match Admission::new(step, committed, actor, &payments)? {
+            Ok(admission) => admission,
+            Err(error) => return Ok(Err(error)),
+        };
+        let funds = reserved_funds.clone();
+        if let Err(error) = check_group(step, committed, &admission, funds, &mut payments)? {
+            return Ok(Err(error));
+        }
+        let (is_atomic, create_record) = (is_group(&payments), PaymentsRecord::Accept);
+        let submit =
+            Self::accept_with(step, committed, reserved_funds, admission, payments, create_record)?;
+        Ok(Ok(Self { is_atomic, ..submit }))
     }
 
-    /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
+    /// Records each payment that `admission` admits, with the record that `create_record` returns.
     pub fn accept_with(
         step: &mut Step,
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
-        actor: &Actor,
+        mut admission: Admission<'_>,
         payments: Vec<PaymentRequest>,
         create_record: fn(Vec<Arc<AcceptedPayment>>) -> PaymentsRecord,
     ) -> io::Result<Self> {
         record_clock_status(step);
         let accepted_at_ms = step.get_timestamp_ms();
         let mut queue_size = QueueSize::new(step);
-        let mut admission = Admission::new(step, committed, actor, &payments)?;
         let mut accepted = Vec::new();
         let group_failure = find_group_failure(step, committed, &payments)?;
         let mut rows = Vec::with_capacity(payments.len());
@@ -84,11 +94,10 @@ impl Submit {
                     Ok(false)
                 }
                 IdState::Unused
-                    if let Err(error) = admission.check_limits(step, &payment.request) =>
+                    if let Err(error) = admission.check_payment(step, &payment.request) =>
                 {
                     Err(error)
                 }
-                IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
                 IdState::Unused
                     if !queue_size.admit_payment(step, reserved_funds, &payment.request) =>
                 {

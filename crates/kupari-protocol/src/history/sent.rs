@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
-use kupari_types::encoding::{DeltaCodec, decode_varint, encode_varint};
+use kupari_types::encoding::{DeltaCodec, decode_varint, encode_varint, get_encoded_size};
 use kupari_types::legacy::SortedPayments;
 use kupari_types::{
     AccountId, BLOCK_PAYMENTS, CertifiedHeader, Detail, DetailsProof, Head, Header, HeaderBody,
@@ -77,9 +77,10 @@ impl SentBatch {
     pub fn new(
         head: Head,
         salt_seed: Salt,
-        payments: Vec<Arc<AcceptedPayment>>,
+        mut payments: Vec<Arc<AcceptedPayment>>,
         get_total: impl Fn(AccountId) -> u64,
     ) -> Self {
+        payments.iter_mut().for_each(fit_into_codec);
         let rows = payments.chunk_by(|left, right| left.request.payee == right.request.payee);
         let rows = rows.take(get_row_count(head.header()));
         let rows = SentRows::Totals(rows.map(|row| get_total(row[0].request.payee)).collect());
@@ -171,6 +172,24 @@ impl SentBatch {
         let head = Head { certified: self.certified.clone(), signature: self.signature };
         Some(Receipt::from_proofs(head, payee, row, Some(remittances)))
     }
+}
+
+/// Before format version 9, a payment kept all its actions. If they exceed what the history can encode,
+/// this drops the oldest. Every payment that an earlier release could store stays unchanged.
+fn fit_into_codec(payment: &mut Arc<AcceptedPayment>) {
+    let Some(controls) = payment.request.options.controls() else { return };
+    let mut excess_bytes = get_encoded_size(payment).saturating_sub(DeltaCodec::MAX_VALUE_BYTES);
+    if excess_bytes == 0 {
+        return;
+    }
+    let replaced = controls.clone().remove_replaced_actions(usize::MAX);
+    let dropped = replaced.iter().take_while(|action| {
+        let is_needed = excess_bytes > 0;
+        excess_bytes = excess_bytes.saturating_sub(get_encoded_size(action));
+        is_needed
+    });
+    let count = dropped.count();
+    Arc::make_mut(payment).request.options.controls_mut().remove_replaced_actions(count);
 }
 
 fn get_row_count(header: &Header) -> usize {

@@ -60,7 +60,7 @@ define_tagged_enum! {
         SetClockSynchronized(bool) = 124,
         /// Reserves the funds of these queued holds.
         ReserveFunds(Vec<QueueIndex>) = 126,
-        /// Applies a client's action to these queued payments.
+        /// Before format version 9: applies a client's action to these queued payments.
         ApplyAction(Vec<QueueIndex>, PaymentAction) = 127,
     }
 }

@@ -52,6 +52,9 @@ fn iter_runs<'a>(previous: &'a [u8], current: &'a [u8]) -> impl Iterator<Item = 
 }
 
 impl DeltaCodec {
+    /// The longest Borsh encoding of a value.
+    pub const MAX_VALUE_BYTES: usize = MAX_VALUE_BYTES as usize;
+
     /// Continues a sequence after the value whose Borsh encoding is `previous`.
     pub fn resume_after(previous: Vec<u8>) -> Self {
         Self { previous, run: Vec::new() }

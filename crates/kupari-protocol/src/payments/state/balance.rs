@@ -1,6 +1,6 @@
 //! The member's own funds, and the alert on them.
 
-use crate::api::{BalanceAlert, BalanceCrossing};
+use crate::api::{BalanceAlert, BalanceCrossing, PaymentRequest};
 use crate::history::HistoryBody;
 use crate::state::{HistorySink, MemberState};
 
@@ -28,6 +28,16 @@ impl MemberState {
     pub(crate) fn get_available_balance(&self) -> u128 {
         let committed_amount = self.get_pending_amount() + self.payments.outbox.reserved_amount();
         self.get_saved_balance().saturating_sub(committed_amount)
+    }
+
+    /// Returns how much the queued `request` needs beyond the available balance. A hold with a reservation
+    /// has its funds, which that balance excludes.
+    pub(crate) fn compute_shortfall(&self, request: &PaymentRequest) -> u64 {
+        let available = self.get_available_balance().try_into().unwrap_or(u64::MAX);
+        match request.get_reserved_amount() {
+            0 => request.get_required_amount().saturating_sub(available),
+            _ => 0,
+        }
     }
 
     pub(crate) fn balance_alert(&self) -> Option<(BalanceAlert, bool)> {

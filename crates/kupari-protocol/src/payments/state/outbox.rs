@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Header, MAX_LOCKED_HEADERS};
+use kupari_types::{AccountId, Header, MAX_LOCKED_HEADERS};
 
 use super::queued_ids::QueuedIds;
 use crate::api::PaymentControls;
@@ -141,6 +141,15 @@ impl Outbox {
         })
     }
 
+    /// Iterates over the queued and pending refunds of the payment `sequence` of `payer`.
+    pub fn iter_refunds(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+    ) -> impl Iterator<Item = (QueueIndex, &AcceptedPayment)> {
+        self.queue_indexes_by_id.iter_refunds(payer, sequence)
+    }
+
     /// Returns the first `limit` queued or pending payments from `boundary` upward or, if
     /// `is_descending`, from below `boundary` downward.
     pub fn list_payments(
@@ -149,6 +158,9 @@ impl Outbox {
         is_descending: bool,
         limit: usize,
     ) -> Vec<(QueueIndex, &AcceptedPayment)> {
+        if limit == 0 {
+            return Vec::new();
+        }
         let pending = self.pending.iter().flat_map(|batch| &batch.payments);
         let pending = pending.filter(|(queue_index, _)| (*queue_index < boundary) == is_descending);
         let queued: Vec<_> = match is_descending {

@@ -1,9 +1,11 @@
-//! Finds unfinished payments by id.
+//! Finds unfinished payments by id, and refunds by their original.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
+use kupari_types::AccountId;
 
 use crate::history::AcceptedPayment;
 use crate::state::QueueIndex;
@@ -14,6 +16,15 @@ use crate::state::QueueIndex;
 pub(crate) struct QueuedIds {
     entries: HashTable<Entry>,
     hasher: DefaultHashBuilder,
+    refunds: BTreeMap<RefundKey, Arc<AcceptedPayment>>,
+}
+
+/// The payer and the sequence number of the original, and the refund's queue index.
+type RefundKey = (AccountId, u64, QueueIndex);
+
+fn create_refund_key(queue_index: QueueIndex, payment: &AcceptedPayment) -> Option<RefundKey> {
+    let request = &payment.request;
+    Some((request.payee, request.remittance.get_refunded_sequence()?, queue_index))
 }
 
 #[derive(Clone, Debug)]
@@ -38,14 +49,29 @@ impl QueuedIds {
         self.entries.iter().map(|entry| entry.queue_index)
     }
 
+    pub fn iter_refunds(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+    ) -> impl Iterator<Item = (QueueIndex, &AcceptedPayment)> {
+        let refunds = self.refunds.range((payer, sequence, 0)..=(payer, sequence, QueueIndex::MAX));
+        refunds.map(|(&(_, _, queue_index), payment)| (queue_index, payment.as_ref()))
+    }
+
     /// Adds a `payment` whose id is not in the index.
     pub fn insert(&mut self, queue_index: QueueIndex, payment: Arc<AcceptedPayment>) {
         let hash = self.hasher.hash_one(payment.id());
+        if let Some(key) = create_refund_key(queue_index, &payment) {
+            self.refunds.insert(key, payment.clone());
+        }
         self.entries.insert_unique(hash, Entry { hash, queue_index, payment }, |entry| entry.hash);
     }
 
     pub fn remove(&mut self, queue_index: QueueIndex, payment: &AcceptedPayment) {
         let hash = self.hasher.hash_one(payment.id());
+        if let Some(key) = create_refund_key(queue_index, payment) {
+            self.refunds.remove(&key);
+        }
         if let Ok(entry) = self.entries.find_entry(hash, |entry| entry.queue_index == queue_index) {
             entry.remove();
         }
