@@ -1,4 +1,3 @@
-# open:
 """`kupari member init`, step 5 of "Joining", must accept the genesis file of a network that 70bcbd7 has founded.
 
 With --control, the tested program founds the network.

@@ -45,10 +45,6 @@ pub struct Args {
 pub(super) fn write_node_directories(args: Args) -> Result<()> {
     let membership = read_roster_file(&args.genesis, &load_membership(&args.genesis)?)?;
     let (genesis, registry) = (membership.config.genesis(), &membership.registry);
-    ensure!(
-        !genesis.is_legacy(),
-        "the genesis file has format_version 1, which no issuer has confirmed; write node.toml by hand"
-    );
     let key = read_key_file(&args.key_file)?.get_public_key();
     let mut firms = registry.iter_firms();
     let (member, record) = firms
@@ -62,6 +58,12 @@ pub(super) fn write_node_directories(args: Args) -> Result<()> {
     );
     eprintln!("{}", format_summary(genesis));
     eprintln!("this member is {}", record.name);
+    if genesis.is_legacy() {
+        eprintln!(
+            "warning: the genesis file has format_version 1, which has no signature of the issuer; \
+             compare the network id with the one that the issuer states"
+        );
+    }
     let question = "Does the issuer state this network id, and do you agree to these amounts?";
     ensure!(args.yes || ask_confirmation(question, "write")?, "nothing was written");
 
