@@ -7,12 +7,14 @@ released binary gave. It needs libfaketime. fixtures/README.md has the command.
 
 import argparse
 import contextlib
+import http.server
 import json
 import os
 import shutil
 import subprocess
 import tarfile
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.parse
@@ -41,8 +43,9 @@ PAST_CLOCK_ENVIRONMENT = {
 class Devnet:
     """A devnet in `directory`, controlled by `binary`."""
 
-    def __init__(self, binary: Path, directory: Path) -> None:
+    def __init__(self, binary: Path, directory: Path, output_directory: Path) -> None:
         self.binary = binary
+        self.output_directory = output_directory
         self.directory = directory
 
     def read_manifest(self) -> Json:
@@ -53,9 +56,9 @@ class Devnet:
         environment = os.environ | PAST_CLOCK_ENVIRONMENT
         subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
 
-    def call_api(self, member: int, path: str, body: Any = None, method: str | None = None) -> Json:
+    def call_api(self, member: int, path: str, body: Any = None, method: str | None = None, token: str = "") -> Json:
         entry = self.read_manifest()["members"][member]
-        headers = {"Authorization": f"Bearer {entry['token']}", "Content-Type": "application/json"}
+        headers = {"Authorization": f"Bearer {token or entry['token']}", "Content-Type": "application/json"}
         data = None if body is None else json.dumps(body).encode()
         url = entry["nodes"][0]["url"] + path
         return fetch_json(urllib.request.Request(url, data, headers, method=method))
@@ -75,7 +78,7 @@ class Devnet:
 
 def fetch_json(request: urllib.request.Request | str) -> Json:
     with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
-        return json.load(response)
+        return json.loads(response.read() or "{}")
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -185,6 +188,139 @@ def populate_devnet(devnet: Devnet) -> Json:
     return {"members": members, "accounts": devnet.fetch_accounts()}
 
 
+def create_controls(devnet: Devnet, member: int, prefix: str) -> str:
+    """Leaves `member` with a hold, a payment that waits for an approval, a partial refund and a revoked token.
+    Returns the token with limits that has submitted the payment."""
+    rules = {"permissions": ["read", "pay"], "max_daily_minor": "1000", "approval_above_minor": "500"}
+    token = devnet.call_api(member, "/v1/tokens", {"name": f"{prefix}-erp", **rules})["token"]
+    devnet.call_api(member, "/v1/tokens", {"name": f"{prefix}-revoked", **rules})
+    devnet.call_api(member, f"/v1/tokens/{prefix}-revoked", method="DELETE")
+    body = {"id": f"{prefix}-unapproved", "payee": "member-2", "amount_minor": "600", "expires_at": EXPIRES_AT}
+    devnet.call_api(member, "/v1/payments", body, token=token)
+    devnet.submit_payment(member, "queued", f"{prefix}-hold", "member-2", 300, hold=True, expires_at=EXPIRES_AT)
+    devnet.submit_payment(2, "saved", f"{prefix}-original-{member}", f"member-{member}", 100)
+    sequence = devnet.call_api(2, f"/v1/payments/{prefix}-original-{member}")["sequence"]
+    refund_of = {"payer": "member-2", "sequence": sequence}
+    devnet.submit_payment(member, "saved", f"{prefix}-refund", "member-2", 60, refund_of=refund_of)
+    return token
+
+
+def export_receipts(devnet: Devnet, payment_id: str) -> list[Json]:
+    """Pays and settles, and returns the payment's receipt without and with its settlement."""
+    devnet.submit_payment(0, "saved", payment_id, "member-1", 11, memo="März")
+    devnet.submit_payment(0, "saved", f"{payment_id}-later", "member-1", 12)
+    devnet.run_command("settle --member 0")
+    wait_until(lambda: devnet.call_api(0, f"/v1/payments/{payment_id}-later")["status"] == "settled")
+    path = f"/v1/receipts/member-0/{devnet.call_api(0, f'/v1/payments/{payment_id}')['sequence']}"
+    return [devnet.call_api(0, path), devnet.call_api(0, path + "?settled=true")]
+
+
+def start_handover(devnet: Devnet) -> None:
+    """Has member-3 leave. A quorum becomes ready, but member-2 is paused before it can report."""
+
+    def is_joint() -> bool:
+        command = [str(devnet.binary), "member", "status", "--member", "0", "--directory", str(devnet.directory)]
+        return "report" in subprocess.check_output(command, text=True)
+
+    devnet.run_command("devnet pause --node 3 --node 4")
+    devnet.run_command("member leave --member 3 --yes")
+    time.sleep(2)
+    devnet.run_command("devnet pause --node 2")
+    devnet.run_command("devnet resume --node 4")
+    wait_until(is_joint)
+
+
+def create_credential(devnet: Devnet) -> str:
+    """Has the released binary sign the ledger's challenge with the key of member-0, and returns its header."""
+    manifest = devnet.read_manifest()
+    credentials: list[str] = []
+    try:
+        urllib.request.urlopen(manifest["ledger"]["url"] + "/v1/updates", bytes(34), TIMEOUT_SECONDS)
+    except urllib.error.HTTPError as error:
+        challenge = error.headers["WWW-Authenticate"]
+
+    class ChallengeHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            credentials.extend(self.headers.get_all("Authorization", []))
+            self.send_response(400 if credentials else 401)
+            self.send_header("WWW-Authenticate", challenge)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        do_POST = do_GET
+
+    with http.server.HTTPServer(("127.0.0.1", 0), ChallengeHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config_file = Path(manifest["members"][0]["nodes"][0]["config_file"])
+        text = config_file.read_text().replace(manifest["ledger"]["url"], f"http://127.0.0.1:{server.server_port}")
+        (copy := config_file.with_name("challenge.toml")).write_text(text)
+        with subprocess.Popen([devnet.binary, "deposit", "--config", copy, "--amount", "1"]) as process:
+            try:
+                wait_until(lambda: bool(credentials))
+            finally:
+                process.kill()
+        copy.unlink()
+        server.shutdown()
+    return credentials[0]
+
+
+def write_ledger_answers(devnet: Devnet, directory: Path) -> None:
+    url, headers = devnet.read_manifest()["ledger"]["url"], {"Authorization": create_credential(devnet)}
+
+    def fetch_bytes(path: str, body: bytes | None = None) -> bytes:
+        with urllib.request.urlopen(urllib.request.Request(url + path, body, headers), None, TIMEOUT_SECONDS) as response:
+            return response.read()
+
+    # An UpdateQuery after genesis, whose head indexes are 0. Besides five members, one id is that of the ledger.
+    query_prefix, head_indexes, time_ms = bytes(25), b"\x01\x06\0\0\0" + bytes(6 * 8), bytes(8)
+    checkpoint_height = fetch_json(url + "/v1/accounts")["checkpoint_height"]
+    answers = {
+        "Block": fetch_bytes(f"/v1/blocks/{checkpoint_height}"),
+        "HeightAnswer": fetch_bytes("/v1/height?nonce=7"),
+        "LedgerView": fetch_bytes("/v1/view"),
+        "OwnerStatus": fetch_bytes("/v1/owner?account=1"),
+        "SettledHead": fetch_bytes("/v1/settled-head?payer=0&sequence=2"),
+        "SettlementList": fetch_bytes("/v1/settlements?member=0&last=100&limit=10"),
+        "TimeAnswer": fetch_bytes("/v1/time?nonce=7"),
+        "UpdateAnswer": fetch_bytes("/v1/updates", query_prefix + head_indexes + time_ms),
+        "UpdateAnswer.without-heads": fetch_bytes("/v1/updates", query_prefix + b"\0" + time_ms),
+    }
+    directory.mkdir(exist_ok=True)
+    for name, answer in answers.items():
+        (directory / f"{name}.bin").write_bytes(answer)
+    shutil.copyfile(devnet.directory / "genesis.json", directory / "genesis.json")
+
+
+def change_membership(devnet: Devnet) -> Json:
+    """Uses the controls before and after a snapshot, admits a member, replaces a key, and stops in a handover."""
+    receipts = export_receipts(devnet, "founders")
+    tokens = {f"snapshot-{member}": create_controls(devnet, member, "snapshot") for member in (0, 1)}
+    devnet.run_command("devnet add-member")
+    devnet.run_command("devnet rotate-keys --member 1")
+    devnet.submit_payment(4, "saved", "admitted", "member-0", 13)
+    for member in (0, 1):
+        force_snapshot(devnet, member)
+    tokens |= {f"log-{member}": create_controls(devnet, member, "log") for member in (0, 1)}
+    receipts += export_receipts(devnet, "changed")
+    config_file = devnet.read_manifest()["members"][1]["nodes"][0]["config_file"]
+    backup = ["--config", config_file, "--output-directory", str(devnet.directory / "backup")]
+    subprocess.run([str(devnet.binary), "backup", *backup], check=True)
+    start_handover(devnet)
+    members = {}
+    for member in (0, 1, 4):
+        events: list[Json] = []
+        cursor = ""
+        while (page := devnet.call_api(member, f"/v1/events?limit=10000&after={cursor}"))["data"]:
+            events, cursor = events + page["data"], page["next_cursor"]
+        members[member] = {"events": index_without_filler(events), "cursor": cursor}
+    for member in (0, 1):
+        devnet.submit_payment(member, "pending", "pending", "member-2", 90)
+    write_ledger_answers(devnet, devnet.output_directory / "ledger")
+    statement = devnet.call_api(1, "/v1/statements/2")
+    statement["entries"] = index_without_filler(statement["entries"])
+    return {"members": members, "tokens": tokens, "receipts": receipts, "statement": statement}
+
+
 def lock_batches(devnet: Devnet) -> Json:
     """Leaves two members with a signed batch that both have locked. Its payees are not in increasing order."""
     for payer in (0, 1):
@@ -288,6 +424,7 @@ def interrupt_restore(devnet: Devnet) -> Json:
 # The function that brings the devnet to its final state, and further options of `devnet up`.
 SCENARIOS: dict[str, tuple[Callable[[Devnet], Json], str]] = {
     "devnet": (populate_devnet, ""),
+    "membership": (change_membership, ""),
     "locked-batches": (lock_batches, "--replicas 1"),
     "split-locks": (split_locks, "--replicas 1"),
     "frozen-funds": (freeze_funds, "--replicas 1 --closing-window 40s --challenge-window 2s"),
@@ -308,7 +445,7 @@ def main() -> None:
     arguments = parser.parse_args()
     populate, extra_options = SCENARIOS[arguments.output_file.name.removesuffix(".tar.xz")]
     with tempfile.TemporaryDirectory(prefix="kupari-fixture-") as directory:
-        devnet = Devnet(arguments.binary.resolve(), Path(directory))
+        devnet = Devnet(arguments.binary.resolve(), Path(directory), arguments.output_file.parent)
         options = "--deposit 1000000 --block-interval 250ms --settlement-interval 1000h"
         try:
             devnet.run_command(f"devnet up --members {MEMBER_COUNT} {options} {extra_options}")

@@ -19,6 +19,8 @@ OLD_BINARY = support.devnet.BINARY = os.environ["KUPARI_MAIN_BINARY"]
 MEMBER_COUNT = int(os.environ.get("KUPARI_UPGRADE_MEMBERS", "4"))
 RATE = os.environ.get("KUPARI_UPGRADE_RATE", "200")
 DURATION = os.environ.get("KUPARI_UPGRADE_DURATION", "15s")
+# The released program reports an undecodable message of a peer only at this level.
+os.environ["KUPARI_LOG"] = "info,kupari_node::runtime::driver=debug"
 
 
 def run_program(binary, *arguments):
@@ -106,6 +108,12 @@ def upgrade_and_downgrade():
     restart_node(NEW_BINARY, 1, 1)
 
 
+def check_logs():
+    for path in Path(devnet.directory).rglob("server.log"):
+        lines = [line for line in path.read_text().splitlines() if "malformed" in line or "faulty member" in line]
+        assert not lines, (path, lines[:3])
+
+
 def check_old_program_is_refused():
     manifest = devnet.read_manifest()
     node_config, ledger_config = devnet.get_node(2)["config_file"], manifest["ledger"]["config_file"]
@@ -130,4 +138,5 @@ with start_devnet("--block-interval", "500ms", "--closing-window", "168h", "--me
     members = enumerate(devnet.read_manifest()["members"])
     nodes = [node for index, member in members for node in itertools.product([index], range(len(member["nodes"])))]
     run_under_load(upgrade_and_downgrade)
+    check_logs()
     check_old_program_is_refused()

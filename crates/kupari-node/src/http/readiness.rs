@@ -5,6 +5,7 @@ use axum::response::{IntoResponse, Response};
 use kupari_client::api::{
     CheckName, ErrorCode, Health, MemberStatus, Problem, ReadinessCheck, Status, UnreadyProblem,
 };
+use kupari_protocol::watcher::SettlementStall;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -17,6 +18,7 @@ use crate::handle::{LocalStatus, REQUEUE_REASON};
 
 /// Why a leader with damaged history is unready while no sibling repairs it.
 const UNREPAIRABLE_REASON: &str = "an intact copy of this node's damaged history";
+const UNDECODABLE_REASON: &str = "an answer of the ledger that this program can decode; check ledger_url and the releases of both";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -106,12 +108,16 @@ pub(super) fn run_checks(
         member.is_some_and(|member| usize::from(member.connected_member_count) >= quorum_size);
     let hold = member.filter(|member| member.holding_payments).map(|_| Status::HOLD_REASON);
     let requeue = local.is_requeueing.then_some(REQUEUE_REASON);
+    // An outage of the ledger ends by itself, but this does not. So a rolling upgrade must stop at this node.
+    let stall = local.node.as_ref().and_then(|node| node.settlement_stall.as_ref());
+    let undecodable =
+        matches!(stall, Some(SettlementStall::AnswerUndecodable(_))).then_some(UNDECODABLE_REASON);
     let checks = [
         (CheckName::Storage, storage),
         (CheckName::Replication, replication),
         (CheckName::Leader, member_waiting_on.filter(|_| member.is_none())),
         (CheckName::Quorum, member_waiting_on.filter(|_| !has_quorum)),
-        (CheckName::Payments, member_waiting_on.or(requeue).or(hold)),
+        (CheckName::Payments, undecodable.or(member_waiting_on).or(requeue).or(hold)),
     ];
     let create_check = |(name, waiting_on): (_, Option<&str>)| ReadinessCheck {
         name,

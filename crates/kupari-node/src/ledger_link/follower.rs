@@ -134,12 +134,19 @@ impl Follower {
                     Input::LedgerUpdate(update)
                 }
                 Err(error) => {
+                    let is_undecodable = matches!(
+                        error.downcast_ref(),
+                        Some(LedgerError::Malformed(_) | LedgerError::Outdated(_))
+                    );
                     let error = format!("{error:#}");
                     if !was_failing {
                         warn!(error, "cannot follow the ledger; retrying");
                     }
                     wait_ms = 0;
-                    Input::LedgerLink(LedgerLinkEvent::FetchFailed(error))
+                    Input::LedgerLink(match is_undecodable {
+                        true => LedgerLinkEvent::AnswerUndecodable(error),
+                        false => LedgerLinkEvent::FetchFailed(error),
+                    })
                 }
             };
             if inputs.send(input).await.is_err() {

@@ -169,7 +169,10 @@ impl<H: HistoryStore> Node<H> {
     fn is_ledger_stalled(&self) -> bool {
         let block_interval_ms = self.membership.config.genesis().parameters.block_interval_ms;
         self.get_block_age_ms() / block_interval_ms >= LEDGER_STALL_BLOCK_COUNT
-            || matches!(self.find_settlement_stall(), Some(SettlementStall::FetchFailed(_)))
+            || matches!(
+                self.find_settlement_stall(),
+                Some(SettlementStall::FetchFailed(_) | SettlementStall::AnswerUndecodable(_))
+            )
     }
 
     /// Returns the replica's status, with the number of connected members if those are too few.

@@ -9,6 +9,8 @@ use kupari_types::{AccountId, Membership};
 pub enum LedgerLinkEvent {
     /// The latest block cannot be fetched or stored, for this reason.
     FetchFailed(String),
+    /// The ledger has answered in a format that this program cannot decode.
+    AnswerUndecodable(String),
     /// A checkpoint, lock or fraud proof did not reach the ledger or was rejected, for this reason.
     SubmissionFailed(String),
     /// The ledger has queued a checkpoint, lock or fraud proof.
@@ -32,6 +34,8 @@ pub enum SettlementStall {
     DiscardedBlock { height: u64, latest_height: u64 },
     #[error("cannot follow the ledger: {0}")]
     FetchFailed(String),
+    #[error("cannot follow the ledger: {0}")]
+    AnswerUndecodable(String),
     #[error("the ledger has produced no block after block {0}")]
     NoNewBlock(u64),
     #[error("cannot submit to the ledger: {0}")]

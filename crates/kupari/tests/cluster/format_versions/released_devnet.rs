@@ -36,7 +36,7 @@ fn relocate_devnet(directory: &Path) -> anyhow::Result<()> {
         text.replace("<host>", "127.0.0.1")
     };
     let nodes = iter_array(&manifest["members"]).flat_map(|member| iter_array(&member["nodes"]));
-    let config_files = (nodes.chain([&manifest["ledger"]]))
+    let config_files = (nodes.chain([&manifest["ledger"]]).chain(manifest.get("ledger_mirror")))
         .map(|server| PathBuf::from(relocate_text(server["config_file"].as_str().unwrap())));
     for path in config_files.chain([manifest_file, directory.join("addresses.json")]) {
         fs::write(&path, relocate_text(&fs::read_to_string(&path)?))?;
@@ -57,7 +57,7 @@ pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value
     })
     .await;
     // From version 4 on, a node notices that its directory is a copy.
-    if ["version-4", "version-5", "version-6", "version-7"].contains(&release) {
+    if ["version-4", "version-5", "version-6", "version-7", "version-8"].contains(&release) {
         for node in cluster.list_nodes() {
             let config_file = cluster.get_process(node).get_config_file();
             let config = config_file.to_str().unwrap();
@@ -211,6 +211,11 @@ async fn version_7_devnet_keeps_all_its_data_and_pays() {
     check_devnet_upgrade("version-7").await;
 }
 
+#[tokio::test]
+async fn version_8_devnet_keeps_all_its_data_and_pays() {
+    check_devnet_upgrade("version-8").await;
+}
+
 /// Returns the versions that the data directories of a node and of the ledger declare.
 fn read_data_versions(cluster: &Cluster) -> [Option<u32>; 2] {
     [cluster.get_process(NodeId::new(0, 0)), cluster.get_ledger_process()]
@@ -246,6 +251,10 @@ async fn check_devnet_upgrade(release: &str) {
     wait_for_settlement(&cluster, &expected, [3 - 795, -795, 2 * 795 - 3, 0]).await;
 
     // The released program refuses the migrated directories, and this one opens them again.
+    if release == "version-8" {
+        let is_activated = async || (read_data_versions(&cluster) == [Some(9); 2]).then_some(());
+        wait_until("format version 9 is active", is_activated).await;
+    }
     cluster.down().unwrap();
     for (version, released) in read_data_versions(&cluster).into_iter().zip(released_versions) {
         assert!(version > released, "format-version is {version:?}, expected above {released:?}");
@@ -283,6 +292,11 @@ async fn version_6_backup_restores_a_member() {
 #[tokio::test]
 async fn version_7_backup_restores_a_member() {
     check_backup_restore("version-7").await;
+}
+
+#[tokio::test]
+async fn version_8_backup_restores_a_member() {
+    check_backup_restore("version-8").await;
 }
 
 async fn check_backup_restore(release: &str) {
