@@ -4,7 +4,7 @@
 --control sets allow_private_addresses on every node. The promise also holds if `set-addresses` warns of a private address.
 """
 
-import founded_network
+from support import founded_network
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction, set_config_value
 
 

@@ -10,7 +10,7 @@ By default the firm is admitted later. With --founder it is a founder that runs 
 import json
 import sys
 
-import founded_network
+from support import founded_network
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
 
 
