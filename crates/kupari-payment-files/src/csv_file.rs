@@ -7,6 +7,7 @@ mod date_shapes;
 mod readings;
 mod rows;
 mod titles;
+mod total_rows;
 mod vocabulary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,7 +80,7 @@ pub fn read_rows(
             &title_texts,
             profile,
             validator,
-            &DateParser::new(None, now.date())?,
+            &date_parser.with_common_formats(),
             now,
         ),
     };
@@ -110,6 +111,12 @@ pub fn read_rows(
     validator.has_date_column = fields.contains_key(&Field::PaymentDate)
         || draft.columns.iter().any(|column| column.rule == Some(Rule::PastDate));
     let layout = Layout::new(&header, records.iter_remaining(), fields.clone(), validator.currency);
+    let ignored = draft
+        .columns
+        .iter()
+        .filter(|column| matches!(column.rule, Some(Rule::Ignore | Rule::FreeText)));
+    validator.ignored_columns = ignored.map(|column| column.name.clone()).collect();
+    let data_records = records.iter_remaining();
     for record in records {
         match check_structure(&record, &header, amount_index)
             .and_then(|()| check_enclosed_rows(&record, payee_index, validator))
@@ -118,6 +125,9 @@ pub fn read_rows(
             Ok(()) => reader.read_row(&record, validator),
             Err(error) => validator.add_error(record.line, error),
         }
+    }
+    if validator.error_count == 0 {
+        total_rows::report_total_rows(data_records, validator);
     }
     Ok(())
 }
@@ -173,7 +183,7 @@ fn check_declared_columns(profile: &Profile, columns: &[Column]) -> Result<()> {
     let names = BTreeSet::from_iter(columns.iter().map(|column| fold_name(&column.name)));
     for (name, rule) in &profile.rules {
         ensure!(
-            *rule == Rule::Ignore || names.contains(name),
+            matches!(rule, Rule::Ignore | Rule::FreeText) || names.contains(name),
             "the header lacks the profile's column {name:?}"
         );
     }
@@ -190,7 +200,7 @@ fn infer_date_format(
     let cells = records.iter_remaining().map(|record| record.get_field(index).to_owned());
     let cells = BTreeSet::from_iter(cells.filter(|cell| !cell.is_empty()));
     cells.iter().for_each(|cell| parser.restrict_formats(cell));
-    cells.into_iter().find(|cell| parser.list_interpretations(cell).len() != 1).map_or(Ok(()), Err)
+    cells.into_iter().find(|cell| parser.find_payment_date(cell).is_none()).map_or(Ok(()), Err)
 }
 
 /// Returns each metadata key with the index of its column.

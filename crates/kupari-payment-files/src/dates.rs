@@ -1,5 +1,7 @@
 //! The dates of a CSV file, in a declared format or in the common ones.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 use jiff::ToSpan;
 use jiff::civil::{Date, DateTime, Time, date};
@@ -42,8 +44,8 @@ const TIME_FORMATS: [&str; 6] =
 /// The format of a spreadsheet's day number.
 const SERIAL_FORMAT: &str = "serial";
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
-/// An undeclared format with a two-digit year applies only this near to today.
-const MAX_SHORT_YEAR_DISTANCE_DAYS: i32 = 400;
+/// Outside these days from today, a text like `12-03-45` is more likely an identifier than a date.
+const PLAUSIBLE_DAY_OFFSETS: RangeInclusive<i32> = -400..=3_653;
 const MIN_YEAR: i16 = 1970;
 
 /// Converts a profile's `date_format`, such as `DD.MM.YYYY`, to a `strptime` format.
@@ -95,41 +97,69 @@ impl ParsedDate {
 /// The formats that a column's dates may have.
 #[derive(Clone)]
 pub struct DateParser {
-    formats: Vec<String>,
-    /// `None` if the format is declared.
-    today: Option<Date>,
+    declared_format: Option<String>,
+    /// For a text that does not have `declared_format`.
+    common_formats: Vec<&'static str>,
+    today: Date,
 }
 
 impl DateParser {
     pub fn new(declared_format: Option<&str>, today: Date) -> Result<Self> {
-        Ok(match declared_format {
-            Some(text) => Self { formats: vec![convert_date_format(text)?], today: None },
-            None => Self { formats: COMMON_FORMATS.map(str::to_owned).into(), today: Some(today) },
-        })
+        let declared_format = declared_format.map(convert_date_format).transpose()?;
+        let common_formats = if declared_format.is_some() { vec![] } else { COMMON_FORMATS.into() };
+        Ok(Self { declared_format, common_formats, today })
+    }
+
+    /// Returns a parser for titles, which also reads dates that lack the columns' format.
+    pub fn with_common_formats(&self) -> Self {
+        let declared_format = self.declared_format.clone().filter(|format| format != SERIAL_FORMAT);
+        Self { declared_format, common_formats: COMMON_FORMATS.into(), today: self.today }
     }
 
     /// Keeps only the formats that parse `text`, if any does: `12/28/2026` shows what `1/5/2027` means.
     pub fn restrict_formats(&mut self, text: &str) {
-        let today = self.today;
-        let is_match = |format: &String| parse_date(text, format, today).is_some();
-        if parse_iso_date(text).is_none() && self.formats.iter().any(is_match) {
-            self.formats.retain(is_match);
+        let is_match = |format: &&str| parse_date(text, format).is_some();
+        if parse_iso_date(text).is_none() && self.common_formats.iter().any(is_match) {
+            self.common_formats.retain(is_match);
         }
     }
 
-    /// Returns the distinct interpretations of `text`, in ascending order. ISO 8601 is always accepted.
+    /// Returns the distinct plausible interpretations of `text`, in ascending order.
     pub fn list_interpretations(&self, text: &str) -> Vec<ParsedDate> {
-        if let Some(date) = parse_iso_date(text) {
-            return vec![date];
-        }
-        let dates = self.formats.iter().filter_map(|format| parse_date(text, format, self.today));
-        let mut dates = Vec::from_iter(dates);
-        if dates.is_empty() {
-            dates = parse_written_date(text);
-        }
+        let readings = self.list_readings(text).into_iter();
+        let mut dates = Vec::from_iter(
+            readings.filter_map(|(date, is_plausible)| is_plausible.then_some(date)),
+        );
         dates.sort_by_key(|date| date.time);
         dates.dedup();
         dates
+    }
+
+    /// Returns the date on which to pay, unless `text` has none or may mean another day. Only if every
+    /// reading is past, so that all pay at once, does an implausible one not count.
+    pub fn find_payment_date(&self, text: &str) -> Option<ParsedDate> {
+        let [date] = self.list_interpretations(text)[..] else { return None };
+        let is_past = |date: ParsedDate| date.time.date() <= self.today;
+        let mut readings = self.list_readings(text).into_iter();
+        readings.all(|(other, _)| other == date || is_past(other) && is_past(date)).then_some(date)
+    }
+
+    /// Returns each calendar reading of `text`, and whether it is plausible. ISO 8601 is always accepted.
+    fn list_readings(&self, text: &str) -> Vec<(ParsedDate, bool)> {
+        let parse_declared = || parse_date(text, self.declared_format.as_ref()?);
+        if let Some(date) = parse_iso_date(text).or_else(parse_declared) {
+            return vec![(date, true)];
+        }
+        let readings = Vec::from_iter(self.common_formats.iter().filter_map(|&format| {
+            let date = parse_date(text, format)?;
+            let may_be_identifier = format.contains("%y") || format == "%Y%m%d";
+            let offset = (date.time.date() - self.today).get_days();
+            Some((date, !may_be_identifier || PLAUSIBLE_DAY_OFFSETS.contains(&offset)))
+        }));
+        match readings.is_empty() {
+            true => parse_written_date(text).into_iter().map(|date| (date, true)).collect(),
+            false => readings,
+        }
     }
 }
 
@@ -144,10 +174,10 @@ fn parse_written_date(text: &str) -> Vec<ParsedDate> {
 }
 
 fn parse_iso_date(text: &str) -> Option<ParsedDate> {
-    parse_date(text, COMMON_FORMATS[0], None)
+    parse_date(text, COMMON_FORMATS[0])
 }
 
-fn parse_date(text: &str, format: &str, today: Option<Date>) -> Option<ParsedDate> {
+fn parse_date(text: &str, format: &str) -> Option<ParsedDate> {
     let (date, suffix) = if format == SERIAL_FORMAT {
         (SERIAL_EPOCH.checked_add(i32::from(text.parse::<u16>().ok()?).days()).ok()?, "")
     } else {
@@ -161,9 +191,7 @@ fn parse_date(text: &str, format: &str, today: Option<Date>) -> Option<ParsedDat
         }
         (date, suffix)
     };
-    let is_distant = |today: Date| (date - today).get_days().abs() > MAX_SHORT_YEAR_DISTANCE_DAYS;
-    let may_be_identifier = format.contains("%y") || format == "%Y%m%d";
-    if date.year() < MIN_YEAR || may_be_identifier && today.is_some_and(is_distant) {
+    if date.year() < MIN_YEAR {
         return None;
     }
     let (time, offset) = parse_time_suffix(suffix.strip_prefix('.').unwrap_or(suffix))?;

@@ -50,6 +50,8 @@ pub(crate) enum Rule {
     /// The value of this metadata key.
     Metadata(String),
     Ignore,
+    /// A cell sets nothing, and must not forbid or delay the payment.
+    FreeText,
     /// Each cell must have one of these values, in any letter case.
     Require(Vec<String>),
     /// A cell must not name another member than the payer.
@@ -71,6 +73,7 @@ impl Rule {
         }
         Ok(match &*text.to_lowercase() {
             "ignore" => Self::Ignore,
+            "free_text" => Self::FreeText,
             "payer" => Self::Payer,
             "unit" => Self::Unit,
             "past_date" => Self::PastDate,
@@ -101,6 +104,7 @@ impl fmt::Display for Rule {
             Self::Field(field) => &field.to_string(),
             Self::Metadata(key) => &format!("{METADATA_PREFIX}{key}"),
             Self::Ignore => "ignore",
+            Self::FreeText => "free_text",
             Self::Payer => "payer",
             Self::Unit => "unit",
             Self::PastDate => "past_date",
@@ -187,8 +191,8 @@ pub(crate) struct Column {
 /// Something that only the user can decide.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Question {
-    /// The rule of the column with this name and these sample values.
-    Column(String, Vec<String>),
+    /// The rule of the column with this name and these sample values. The last field is a proposed rule, in TOML.
+    Column(String, Vec<String>, Option<String>),
     /// The name of the column that has this required field.
     MissingField(String),
     /// The format of this ambiguous or unreadable date.
@@ -201,7 +205,12 @@ impl Question {
     /// Adds the user's `answer` to `profile`.
     pub fn apply_answer(&self, answer: &str, profile: &mut Profile) -> Result<()> {
         match self {
-            Self::Column(name, _) => profile.assign_rule(name, Rule::parse(answer)?),
+            Self::Column(name, _, Some(proposal))
+                if ["y", "yes"].contains(&&*answer.to_lowercase()) =>
+            {
+                profile.assign_rule(name, Rule::from_toml(&proposal.parse()?)?)
+            }
+            Self::Column(name, ..) => profile.assign_rule(name, Rule::parse(answer)?),
             Self::MissingField(field) => profile.assign_rule(answer, Rule::parse(field)?),
             Self::DateFormat(_) => {
                 convert_date_format(answer)?;
@@ -238,9 +247,10 @@ impl Profile {
 impl fmt::Display for Question {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Column(name, samples) => write!(
+            Self::Column(name, samples, proposal) => write!(
                 formatter,
-                "The column {name:?} has {samples:?}. Enter a field such as amount or payment_date, ignore, or require VALUE"
+                "The column {name:?} has {samples:?}. Enter {}a field such as amount or payment_date, ignore, or require VALUE",
+                proposal.as_ref().map_or(String::new(), |rule| format!("y for {rule}, or else "))
             ),
             Self::MissingField(field) => write!(formatter, "Enter the name of the {field} column"),
             Self::DateFormat(text) => {
@@ -284,33 +294,21 @@ impl ProfileDraft {
         fields.take(1).chain(columns).chain(date).chain(titles).collect()
     }
 
-    /// Returns the first decision for which the draft has no proposal.
+    /// Returns the first decision that the user has yet to make. A proposal needs one too.
     pub fn find_question(&self) -> Option<Question> {
         let is_unassigned = |&&field: &&Field| {
             self.columns.iter().all(|column| column.rule != Some(Rule::Field(field)))
         };
         let field = self.missing_fields.iter().find(is_unassigned);
-        let column = self.columns.iter().find(|column| column.rule.is_none());
+        let column = self.columns.iter().find(|column| column.is_unknown);
+        let ask_column = |column: &Column| {
+            let proposal = column.rule.as_ref().map(Rule::to_string);
+            Question::Column(column.name.clone(), column.samples.clone(), proposal)
+        };
         (field.map(|field| Question::MissingField(field.to_string())))
-            .or(column.map(|column| Question::Column(column.name.clone(), column.samples.clone())))
+            .or(column.map(ask_column))
             .or(self.unclear_date.clone().map(Question::DateFormat))
             .or(self.unclear_titles.first().cloned().map(Question::Title))
-    }
-
-    /// Returns the profile with every proposed rule.
-    pub fn accept_proposals(&self) -> Profile {
-        let mut profile = self.base.clone();
-        for column in self.columns.iter().filter(|column| column.is_unknown) {
-            profile.rules.extend(column.rule.clone().map(|rule| (fold_name(&column.name), rule)));
-        }
-        profile
-    }
-
-    /// Returns one line for each proposed rule, with sample values.
-    pub fn describe_proposals(&self) -> Vec<String> {
-        let columns =
-            self.columns.iter().filter(|column| column.is_unknown && column.rule.is_some());
-        columns.map(Column::format_entry).collect()
     }
 
     /// Returns the proposed profile. It cannot be used until each question is answered in it.

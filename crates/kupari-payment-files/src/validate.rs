@@ -47,7 +47,7 @@ pub struct Validator {
     /// The first [`MAX_MESSAGE_COUNT`] of `warning_count`.
     pub warnings: Vec<String>,
     pub warning_count: usize,
-    /// The line of each row whose repeat no check could recognize. Each has a
+    /// The line of each row that may be a total, or whose repeat no check could recognize. Each has a
     /// warning. The key is the row's id, because one line of XML may have many rows.
     pub suspect_lines: HashMap<String, u64>,
     pub payer: String,
@@ -56,6 +56,8 @@ pub struct Validator {
     pub template: NewPayment,
     /// The rows above the header of a CSV file.
     pub titles: Vec<String>,
+    /// The names of the CSV columns that set no field and have no condition.
+    pub ignored_columns: Vec<String>,
     /// Whether a CSV column sets `process_after` or [`crate::REQUESTED_TIME_KEY`] from a date.
     pub has_date_column: bool,
     /// Whether the profile declares `stable_ids`.
@@ -89,6 +91,7 @@ impl Validator {
             names_by_lowercase: names.collect(),
             template,
             titles: Vec::new(),
+            ignored_columns: Vec::new(),
             has_date_column: false,
             has_stable_ids: false,
             lines_by_id: HashMap::new(),

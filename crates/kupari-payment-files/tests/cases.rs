@@ -32,6 +32,7 @@ fn read_payments(text: &str, profile: &Profile, template: NewPayment) -> Result<
     let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
     csv_file::read_rows(&decode_file(text.into(), None)?, profile, &mut validator, &NOW.parse()?)?;
     ensure!(validator.errors.is_empty(), "{}", validator.errors.join("; "));
+    ensure!(validator.suspect_lines.is_empty(), "{}", validator.warnings.join("; "));
     Ok(validator.rows.into_iter().map(|row| row.to_payment()).collect())
 }
 
@@ -172,6 +173,7 @@ fn unedited_draft_is_usable_only_if_nothing_suggests_another_payment() {
         ("Belegart", "KG", false),
         ("Zahlsperre", "", false),
         ("Flag", "On hold", false),
+        ("Authorized", "Yes\nb;member-1;2,00;No", false),
         ("Amount to pay", "0,40", false),
         ("Fizetendő", "0,40", false),
         ("Termin", "15.03.2027", false),
@@ -190,10 +192,9 @@ fn answers_complete_a_profile_that_reads_the_next_file() {
     let text = "Run 12.03.2027\nKey no;Vendor;Amount;Amount to pay;Status;Pay date\n\
                 a;member-1;10,00;4,00;Approved;04/01/2027\n";
     let mut profile = Profile::default();
-    for answer in ["key NO", "amount", "DD/MM/YYYY", "ignore"] {
+    for answer in ["key NO", "y", "amount", "DD/MM/YYYY", "ignore"] {
         let draft: ProfileDraft =
             read_with_profile(text, &profile).unwrap_err().downcast().unwrap();
-        profile = draft.accept_proposals();
         draft.find_question().unwrap().apply_answer(answer, &mut profile).unwrap();
     }
     let saved_profile = profile.to_toml().parse().unwrap();
@@ -226,5 +227,45 @@ fn fuzz_titles_dates_and_profile() {
             payments.iter().flatten().all(|payment| payment.amount_minor > 0),
             "{text:?} {profile:?}"
         );
+    }
+}
+
+#[test]
+fn proposed_rule_stops_a_later_file_with_an_instruction() {
+    for first_cell in ["", "Fuel"] {
+        let draft: ProfileDraft =
+            read_with_column("Action", first_cell).unwrap_err().downcast().unwrap();
+        let profile = draft.to_toml().parse().unwrap();
+        let read_cell = |cell| {
+            read_with_profile(
+                &format!("id;payee;amount;Action\na;member-1;1,00;{cell}\n"),
+                &profile,
+            )
+        };
+        assert!(read_cell(first_cell).is_ok());
+        for cell in ["On hold", "No", "2027-03-01", "1 March 2027", "Fuel, do not pay"] {
+            assert!(read_cell(cell).is_err(), "{first_cell:?}, {cell:?}");
+        }
+    }
+}
+
+#[test]
+fn column_with_an_identifier_or_another_payee_is_never_dropped() {
+    let invoice_names = "Invoice Nr|Invoice ID|Invoice Ref|Supplier invoice no|Rechnungsnummer|Rechnungs-Nr.|Laskun numero|\
+                         External Document No.|N° de facture|Inv #|Fakturanr|Numer faktury";
+    let reference_names =
+        "Payment reference|Ref|Your ref|Verwendungszweck|Viite|Viitenumero|Payment details";
+    for (names, cell, rule) in [
+        (invoice_names, "RE-8101", "invoice"),
+        (reference_names, "RE-8101", "reference"),
+        ("Description|Notes", "Freight, invoice 8101", "reference"),
+        ("Shipment No", "S-1", "shipment"),
+        ("Empfänger|Saaja|Payee account|To", "member-2", "?"),
+    ] {
+        for name in names.split('|') {
+            let draft: ProfileDraft =
+                read_with_column(name, cell).expect_err(name).downcast().unwrap();
+            assert!(draft.to_toml().contains(&format!("= {rule:?}")), "{}", draft.to_toml());
+        }
     }
 }

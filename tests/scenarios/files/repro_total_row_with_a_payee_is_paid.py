@@ -1,4 +1,3 @@
-# open:
 """A total or subtotal row that names its payee is paid like any other row, so the payee gets twice the sum.
 
 The file must be refused, or pay only its invoices. --control leaves the payee of the total rows empty.

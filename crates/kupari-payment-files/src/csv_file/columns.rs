@@ -8,7 +8,7 @@ use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
 
 use super::currencies::{is_currency_name, is_unit_name, is_unmistakable_code};
-use super::titles::is_unclear_note;
+use super::titles::{is_instruction, is_unclear_note};
 use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
 use crate::amount::{parse_amount, strip_currency};
 use crate::dates::DateParser;
@@ -59,6 +59,7 @@ struct ValueSummary {
     is_net_amount: bool,
     /// Whether a cell may forbid its row's payment, or contradicts one of its fields.
     has_blocking_value: bool,
+    mentions_invoice: bool,
     has_digit: bool,
     has_non_integer: bool,
     /// Whether one of `samples` is a number that is no date.
@@ -101,15 +102,23 @@ impl Classifier<'_> {
             }
             let name = header.get_field(column.index);
             let term = normalize_term(name);
-            let proposed_field = VOCABULARY.find_proposed_field(&term).filter(|field| {
-                is_foreign_layout
+            // A payment's texts cannot be added later, and the check for duplicates needs them.
+            let lacks_identifier =
+                [Field::Invoice, Field::Reference].iter().all(|it| !fields.contains_key(it));
+            let named_field = VOCABULARY
+                .find_proposed_field(&term)
+                .or((values.mentions_invoice && lacks_identifier).then_some(Field::Reference));
+            let has_texts = named_field.is_some_and(|field| Field::TEXTS.contains(&field))
+                && !values.samples.is_empty();
+            let proposed_field = named_field.filter(|field| {
+                (is_foreign_layout || has_texts && !values.has_blocking_value)
                     && !assigned_fields.contains(field)
                     && (*field != Field::Amount || amount_candidate_count == 1)
                     && (*field != Field::Payee || !values.has_non_member)
             });
             assigned_fields.extend(proposed_field);
             let built_in_rule = find_built_in_rule(header, column.index, &values)
-                .filter(|_| proposed_field.is_none());
+                .filter(|_| proposed_field.is_none() && !has_texts);
             column.is_unknown = built_in_rule.is_none();
             column.rule = built_in_rule
                 .or(proposed_field.map(Rule::Field))
@@ -160,7 +169,7 @@ impl Classifier<'_> {
                 is_note,
                 may_be_schedule: is_note || VOCABULARY.schedule_parts.has_substring_of(term),
                 is_unit: is_currency_name(&column.name) || is_unit_name(&column.name),
-                is_party: VOCABULARY.is_qualified_name(&VOCABULARY.party_names, term),
+                is_party: VOCABULARY.is_party_name(term),
                 is_condition: VOCABULARY.condition_names.contains(term),
                 is_net_amount: VOCABULARY.net_amount_names.contains(term),
                 ..ValueSummary::default()
@@ -240,6 +249,8 @@ impl Classifier<'_> {
                     .list_interpretations(cell)
                     .last()
                     .is_some_and(|latest| latest.time.date() > self.now.date());
+        summary.mentions_invoice = summary.mentions_invoice
+            || summary.may_be_schedule && VOCABULARY.mentions_invoice(&terms);
         summary.has_digit |= cell.contains(char::is_numeric);
         summary.has_non_integer |= cell.parse::<u32>().is_err();
         summary.has_non_member |= self.validator.find_member(cell).is_none();
@@ -265,11 +276,18 @@ impl Classifier<'_> {
             || may_be_amount(term)
             || samples().any(|value| {
                 is_unmistakable_code(value)
+                    || is_instruction(value, self.date_parser, self.now)
                     || is_number(value) && value.contains(['.', ','])
                     || self.has_near_year(value)
                     || !self.date_parser.list_interpretations(value).is_empty()
             });
-        (!may_affect_payment).then_some(Rule::Ignore)
+        // Later files may have values that this one lacks.
+        let rule = if values.samples.is_empty() {
+            Rule::Require(vec![String::new()])
+        } else {
+            Rule::FreeText
+        };
+        (!may_affect_payment).then_some(rule)
     }
 
     /// Returns whether a word of `text` is this year or one of the next two, as in a date in any language.

@@ -26,21 +26,26 @@ pub fn has_unread_date(text: &str, parser: &DateParser, today: Date) -> bool {
     let is_about_payment =
         tokens.iter().any(|token| VOCABULARY.payment_parts.has_substring_of(&token.term));
     let scanner = Scanner { text, tokens, parser, today, is_about_payment };
-    let (mut index, mut previous_date_end) = (0, None);
+    let (mut index, mut previous_date) = (0, None::<Range<usize>>);
     while index < tokens.len() {
         let Some((token_count, may_be_later)) = scanner.match_date(index) else {
             index += 1;
             continue;
         };
-        let is_period_end = previous_date_end.is_some_and(|end| {
-            let separator: &str = &text[end..tokens[index].range.start];
-            separator.split_whitespace().next_back().is_some_and(is_range_separator)
+        let range = tokens[index].range.start..tokens[index + token_count - 1].range.end;
+        // It ends a period, or is the time of day of the previous date.
+        let is_continuation = previous_date.is_some_and(|previous| {
+            text[previous.end..range.start]
+                .split_whitespace()
+                .next_back()
+                .is_some_and(is_range_separator)
+                || !parser.list_interpretations(&text[previous.start..range.end]).is_empty()
         });
-        if may_be_later && !is_period_end && !scanner.has_harmless_label(index) {
+        if may_be_later && !is_continuation && !scanner.has_harmless_label(index) {
             return true;
         }
         index += token_count;
-        previous_date_end = Some(tokens[index - 1].range.end);
+        previous_date = Some(range);
     }
     false
 }

@@ -10,6 +10,7 @@ use kupari_files::table::Record;
 use super::ambiguity::{check_id, check_notation};
 use super::columns::FieldIndexes;
 use super::currencies::{check_currency_field, check_unit_field, is_currency_name, is_unit_name};
+use super::titles::is_instruction;
 use super::vocabulary::{VOCABULARY, normalize_term};
 use crate::REQUESTED_TIME_KEY;
 use crate::dates::DateParser;
@@ -123,7 +124,7 @@ impl RowReader<'_> {
         if cell.is_empty() {
             return Ok(None);
         }
-        let [date] = self.payment_date_parser.list_interpretations(cell)[..] else {
+        let Some(date) = self.payment_date_parser.find_payment_date(cell) else {
             bail!(
                 "the date {cell:?} does not have the profile's date_format; write it like 2027-01-08"
             );
@@ -169,6 +170,11 @@ impl RowReader<'_> {
             Rule::Require(values) => ensure!(
                 values.iter().any(|value| value == cell || fold_name(value) == fold_name(cell)),
                 "the column {name:?} has {cell:?}, but the profile requires one of {values:?}; delete the row if it must not be paid"
+            ),
+            Rule::FreeText => ensure!(
+                !is_instruction(cell, self.date_parser, self.now),
+                "the column {name:?} has {cell:?}, which may forbid or delay the payment; delete the row if it must not \
+                 be paid, or set the column to \"ignore\" in the profile"
             ),
             Rule::Payer => {
                 let payer = &validator.payer;

@@ -5,7 +5,7 @@ use jiff::{ToSpan, ZonedDateTime};
 use kupari_files::table::Record;
 
 use super::date_shapes::{has_unread_date, is_range_separator};
-use super::vocabulary::{VOCABULARY, list_terms};
+use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
 use crate::dates::{DateParser, ParsedDate};
 use crate::profile::{Field, Profile};
 use crate::validate::Validator;
@@ -37,23 +37,31 @@ pub fn list_unclear_titles(
         (0..words.len()).any(|index| !parse_leading_date(&words[index..], parser).is_empty())
     };
     let is_unclear = |&(index, title): &(usize, &String)| {
-        // A title that is only a deadline's label applies to the next one.
-        let label = (titles[..index].last())
-            .filter(|label| VOCABULARY.deadline_labels.contains(&list_terms(label).concat()));
+        // A title that is only a date's label applies to the next one.
+        let label = titles[..index].last().filter(|label| {
+            let term = list_terms(label).concat();
+            VOCABULARY.deadline_labels.contains(&term) || is_payment_date_label(&term)
+        });
         let title = &label.map_or(title.clone(), |label| format!("{label} {title}"));
         let (words, terms) = (split_words(title), list_terms(title));
         let mut members = words.iter().filter_map(|word| validator.find_member(trim_word(word)));
-        let has_date_label = (1..=MAX_PHRASE_WORD_COUNT)
-            .flat_map(|word_count| terms.windows(word_count))
-            .any(|label| VOCABULARY.find_field(&label.concat()) == Some(Field::PaymentDate));
         members.any(|name| name != validator.payer)
             || VOCABULARY.has_blocking_phrase(&terms)
             || has_unread_date(title, parser, now.date())
             || has_future_date(&words, parser, now)
-            || has_date_label && !titles[index..].iter().take(2).any(has_date)
+            || has_payment_date_label(&terms) && !titles[index..].iter().take(2).any(has_date)
     };
     let titles = titles.iter().enumerate().filter(is_unclear).map(|(_, title)| title.clone());
     titles.filter(|title| !profile.ignores_title(title)).collect()
+}
+
+fn is_payment_date_label(term: &str) -> bool {
+    VOCABULARY.find_field(term) == Some(Field::PaymentDate)
+}
+
+fn has_payment_date_label(terms: &[String]) -> bool {
+    let mut labels = (1..=MAX_PHRASE_WORD_COUNT).flat_map(|word_count| terms.windows(word_count));
+    labels.any(|label| is_payment_date_label(&label.concat()))
 }
 
 /// Returns whether the free text `note` has a blocking phrase or a future numeric date.
@@ -67,6 +75,18 @@ pub fn is_unclear_note(note: &str, parser: &DateParser, now: &ZonedDateTime) -> 
     };
     VOCABULARY.has_blocking_phrase(&list_terms(note))
         || words.iter().any(is_future_date) && has_future_date(&words, parser, now)
+}
+
+/// Returns whether `cell`, of a column with no known meaning, may forbid or delay its row's payment.
+pub fn is_instruction(cell: &str, parser: &DateParser, now: &ZonedDateTime) -> bool {
+    let term = normalize_term(&cell[..cell.floor_char_boundary(MAX_TERM_BYTES)]);
+    VOCABULARY.blocking_values.contains(&term)
+        || VOCABULARY.flag_values.contains(&term)
+        || parser
+            .list_interpretations(cell)
+            .last()
+            .is_some_and(|date| date.time.date() > now.date())
+        || is_unclear_note(cell, parser, now)
 }
 
 /// Splits at spaces and brackets, after a label's colon, and around the dash of `1.1.-31.3.2027`.
@@ -100,22 +120,37 @@ fn parse_leading_date(words: &[&str], parser: &DateParser) -> Vec<ParsedDate> {
 /// Returns whether `words` have a future date that is neither a deadline nor the end of a period.
 fn has_future_date(words: &[&str], parser: &DateParser, now: &ZonedDateTime) -> bool {
     let recent_days = now.date().saturating_sub(MAX_FILE_AGE_DAYS.days())..=now.date();
-    (0..words.len()).any(|index| {
+    // As in `1.1.2027 23.12.28`.
+    let is_time_of_day = |index: usize| {
+        index > 0
+            && !parser
+                .list_interpretations(trim_word(&words[index - 1..=index].join(" ")))
+                .is_empty()
+    };
+    (0..words.len()).filter(|&index| !is_time_of_day(index)).any(|index| {
         let dates = parse_leading_date(&words[index..], parser);
         let days: Vec<Date> = dates.iter().map(|date| date.time.date()).collect();
         let label =
             list_terms(&words[index.saturating_sub(MAX_PHRASE_WORD_COUNT)..index].join(" "));
         let mut label_suffixes = (0..label.len()).map(|start| label[start..].concat());
         // The time of day counts only after such a label: an export's own time may be in another zone.
-        if label_suffixes
-            .clone()
-            .any(|term| VOCABULARY.find_field(&term) == Some(Field::PaymentDate))
-            && let [date] = dates[..]
-        {
-            return !date.to_timestamp(now.time_zone()).is_ok_and(|time| time <= now.timestamp());
+        if label_suffixes.clone().any(|term| is_payment_date_label(&term)) {
+            let is_due = |date: &ParsedDate| {
+                date.to_timestamp(now.time_zone()).is_ok_and(|time| time <= now.timestamp())
+            };
+            return !dates.iter().all(is_due);
         }
+        // One recent reading makes a date the file's own, unless the words before it say when to pay.
+        let is_own_date = || {
+            days.iter().any(|day| recent_days.contains(day))
+                && (label_suffixes.clone().any(|term| VOCABULARY.export_labels.contains(&term))
+                    || !label
+                        .last()
+                        .is_some_and(|term| VOCABULARY.date_prepositions.contains(term))
+                        && !has_payment_date_label(&list_terms(&words.join(" "))))
+        };
         days.last() > Some(&now.date())
-            && !days.iter().any(|day| recent_days.contains(day))
+            && !is_own_date()
             && !label_suffixes.any(|term| VOCABULARY.deadline_labels.contains(&term))
             && !ends_with_period_start(&words[..index], parser)
     })

@@ -89,6 +89,11 @@ pub struct Vocabulary {
     pub approving_values: Terms,
     pub net_amount_names: Terms,
     pub tax_amount_names: Terms,
+    pub flag_values: Terms,
+    pub total_words: Terms,
+    pub total_fillers: Terms,
+    identifier_qualifiers: Terms,
+    text_subjects: BTreeMap<Field, Terms>,
     fields: BTreeMap<Field, Terms>,
     proposed_fields: BTreeMap<Field, Terms>,
 }
@@ -99,7 +104,23 @@ impl Vocabulary {
     }
 
     pub fn find_proposed_field(&self, term: &str) -> Option<Field> {
+        let mut subjects = self.text_subjects.iter();
+        let is_match = |subjects| is_composed_of(term, subjects, &self.identifier_qualifiers);
         find_key(&self.proposed_fields, term)
+            .or_else(|| Some(*subjects.find(|(_, terms)| is_match(terms))?.0))
+    }
+
+    /// Returns whether `terms` have a word for an invoice and a number, as `Freight, invoice 4711` does.
+    pub fn mentions_invoice(&self, terms: &[String]) -> bool {
+        let is_label = |term: &String| {
+            self.text_subjects[&Field::Invoice].contains(term.trim_end_matches(char::is_numeric))
+        };
+        terms.iter().skip_while(|term| !is_label(term)).any(|term| term.contains(char::is_numeric))
+    }
+
+    /// Returns whether the column named `term` may name the payer or the payee.
+    pub fn is_party_name(&self, term: &str) -> bool {
+        self.is_qualified_name(&self.party_names, term.strip_suffix("account").unwrap_or(term))
     }
 
     /// Returns whether `term` is one of `names`, with at most one qualifier after it.
@@ -110,22 +131,7 @@ impl Vocabulary {
 
     /// Returns whether a column named `term` cannot affect a payment.
     pub fn is_harmless(&self, term: &str) -> bool {
-        if term.len() > MAX_TERM_BYTES {
-            return false;
-        }
-        // By prefix length: `None` unless the prefix consists of entries, else whether one is a subject.
-        let mut prefixes = vec![Some(false)];
-        for end in 1..=term.len() {
-            let splits = (0..end).filter_map(|start| {
-                let (has_subject, part) = (prefixes[start]?, term.get(start..end)?);
-                let is_subject = self.subjects.contains(part);
-                // A linking `s` cannot start a name: `Skonto` is no `Konto`.
-                (is_subject || self.qualifiers.contains(part) && (start > 0 || part != "s"))
-                    .then_some(has_subject || is_subject)
-            });
-            prefixes.push(splits.max());
-        }
-        prefixes[term.len()] == Some(true) || self.ignored_names.contains(term)
+        is_composed_of(term, &self.subjects, &self.qualifiers) || self.ignored_names.contains(term)
     }
 
     /// Returns whether `term` has a meaning in the vocabulary, and so is no month.
@@ -154,4 +160,24 @@ impl Vocabulary {
 
 fn find_key(names: &BTreeMap<Field, Terms>, term: &str) -> Option<Field> {
     names.iter().find(|(_, terms)| terms.contains(term)).map(|(&field, _)| field)
+}
+
+/// Returns whether `term` consists only of `subjects` and `qualifiers`, with at least one subject.
+fn is_composed_of(term: &str, subjects: &Terms, qualifiers: &Terms) -> bool {
+    if term.len() > MAX_TERM_BYTES {
+        return false;
+    }
+    // By prefix length: `None` unless the prefix consists of entries, else whether one is a subject.
+    let mut prefixes = vec![Some(false)];
+    for end in 1..=term.len() {
+        let splits = (0..end).filter_map(|start| {
+            let (has_subject, part) = (prefixes[start]?, term.get(start..end)?);
+            let is_subject = subjects.contains(part);
+            // A linking `s` cannot start a name: `Skonto` is no `Konto`.
+            (is_subject || qualifiers.contains(part) && (start > 0 || part != "s"))
+                .then_some(has_subject || is_subject)
+        });
+        prefixes.push(splits.max());
+    }
+    prefixes[term.len()] == Some(true)
 }

@@ -67,14 +67,18 @@ pub fn validate_file(
                  --profile FILE, or confirm one run on a terminal"
             );
         }
-        draft.describe_proposals().iter().for_each(|line| eprintln!("new column: {line}"));
-        profile = draft.accept_proposals();
-        if let Some(question) = draft.find_question() {
-            ask_question(&question, &mut profile)?;
-        }
+        ask_question(&draft.find_question().context(draft)?, &mut profile)?;
         (validator, has_changed) = (create_validator(), true);
     }
     validator.titles.iter().for_each(|title| eprintln!("title: {title:?}"));
+    if !validator.ignored_columns.is_empty() {
+        eprintln!("ignored columns: {:?}", validator.ignored_columns);
+    }
+    let times = validator.rows.iter().filter_map(|row| row.process_after);
+    if let Some((first, last)) = times.clone().min().zip(times.max()) {
+        let [first, last] = [first, last].map(|time| now.time_zone().to_datetime(time).date());
+        eprintln!("payment dates: {first} to {last}");
+    }
     let path = path.filter(|_| has_changed);
     path.iter().for_each(|path| eprintln!("confirming saves this profile as {}", path.display()));
     Ok((validator, path.map(|path| UnsavedProfile { path, profile })))
