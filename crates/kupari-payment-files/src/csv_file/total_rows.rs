@@ -13,22 +13,25 @@ use crate::validate::Validator;
 struct Group {
     sum_minor: u128,
     row_count: usize,
-    /// Those without a reference, memo, invoice, shipment or leg.
-    textless_count: usize,
+    /// Those with a reference, a memo, an invoice, a shipment and a leg.
+    text_counts: [usize; 5],
 }
 
 impl Group {
     fn add_row(&mut self, row: &Row) {
         self.sum_minor += u128::from(row.amount_minor);
         self.row_count += 1;
-        self.textless_count += usize::from(is_textless(row));
+        (self.text_counts.iter_mut().zip(row.list_texts()))
+            .for_each(|(count, text)| *count += usize::from(!text.is_empty()));
     }
 
     fn without_row(self, row: &Row) -> Self {
         Self {
             sum_minor: self.sum_minor - u128::from(row.amount_minor),
             row_count: self.row_count - 1,
-            textless_count: self.textless_count - usize::from(is_textless(row)),
+            text_counts: std::array::from_fn(|index| {
+                self.text_counts[index] - usize::from(!row.list_texts()[index].is_empty())
+            }),
         }
     }
 
@@ -39,7 +42,7 @@ impl Group {
                 // Two equal amounts are common.
                 1 => record.iter_fields().any(|cell| is_bare_total(cell, row.payee())),
                 _ => {
-                    is_textless(row) && self.textless_count == 0
+                    is_textless(row) && self.text_counts.contains(&self.row_count)
                         || record.iter_fields().any(|cell| is_total_label(cell, row.payee()))
                 }
             }

@@ -170,7 +170,7 @@ pub fn add_unidentified_rows(
             && !duplicates.contains(index)
         {
             duplicates.insert(index, || {
-                format!("line {line} cannot be checked for duplicates; its id is {id:?}")
+                format!("line {line} may repeat other payments; its id is {id:?}")
             });
         }
     }
