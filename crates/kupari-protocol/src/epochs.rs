@@ -27,7 +27,8 @@ pub(crate) struct Handover {
 }
 
 impl Handover {
-    pub fn advance(&mut self, step: &mut Step, chain: &Chain) {
+    /// The member reports only once `are_backups_ready`: the new committee has what it stores for others.
+    pub fn advance(&mut self, step: &mut Step, chain: &Chain, are_backups_ready: bool) {
         let view = step.state().ledger().clone();
         if std::mem::replace(&mut self.height, view.height) == view.height {
             return;
@@ -48,7 +49,7 @@ impl Handover {
         }
         self.marks = self.marks.take().or_else(|| voter.create_marks());
         let Some(marks) = &self.marks else { return };
-        let permit = (self.find_new_requests(step))
+        let permit = (self.find_new_requests(step).filter(|_| are_backups_ready))
             .and_then(|requests| voter.permit_handover_report(marks, requests));
         if let Some(permit) = permit {
             step.after_commit(Action::Report(permit));

@@ -220,7 +220,7 @@ impl Simulation {
         }
     }
 
-    fn cancel_payment(&mut self, group: GroupId, index: usize) {
+    pub fn cancel_payment(&mut self, group: GroupId, index: usize) {
         let client = &mut self.groups[group].client;
         for index in client.list_atomic_indexes(index) {
             client.payments[index].is_cancel_requested = true;

@@ -1,5 +1,5 @@
-# open:
-# open: --token
+# fixed:
+# fixed: --token
 """An id whose cancellation was answered is never paid, even if the member then loses its disks (docs/api.md, "Cancelling").
 
 m0 cancels an id while m3 restarts, so m1 and m2 store the cancellation. m0 then loses its disk. Before it returns, two firms join,

@@ -64,7 +64,8 @@ impl Job {
             Self::CatchUp(CatchUpJob::AuditHead(head)) => {
                 (peer, 128 + (get_certified_index(head) % MAX_LOCKED_HEADERS as u64) as u8, None)
             }
-            Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
+            Self::Payments(PaymentsJob::AnswerFailureLogQuery(_)) => (peer, 12, None),
+            Self::Payments(_) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
             // One scan has queries about several payers.
             Self::Feed(FeedJob::AnswerRowQuery { payer, .. }) => {
@@ -107,6 +108,10 @@ impl Job {
             Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
             Self::CatchUp(CatchUpJob::AuditHead(head)) => get_encoded_size(head),
             Self::Payments(PaymentsJob::StoreFailedIds { suffix, .. }) => get_encoded_size(suffix),
+            Self::Payments(PaymentsJob::StoreSignedFailedIds { suffix, .. }) => {
+                get_encoded_size(suffix)
+            }
+            Self::Payments(PaymentsJob::AnswerFailureLogQuery(ends)) => get_encoded_size(ends),
         }
     }
 
@@ -122,7 +127,7 @@ impl Job {
             Self::Feed(FeedJob::CheckReceiptPage(_))
             | Self::Feed(FeedJob::AnswerSealQuery { .. })
             | Self::CatchUp(CatchUpJob::AuditHead(_))
-            | Self::Payments(PaymentsJob::StoreFailedIds { .. }) => 2,
+            | Self::Payments(_) => 2,
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => {
                 1 + page.get_page().receipts.len() as u32 / 3
             }

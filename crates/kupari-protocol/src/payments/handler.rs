@@ -4,7 +4,7 @@ use kupari_types::AccountId;
 
 use super::message::PaymentsMessage;
 use super::{Payments, failure_backup};
-use crate::message::FailureLog;
+use crate::message::{FailureLog, FailurePosition, SignedSuffix};
 use crate::payments::batch_builder::answer_funds_query;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -12,6 +12,8 @@ use crate::step::invalid::InvalidData;
 /// Work for a peer that is expensive but not urgent.
 pub(crate) enum PaymentsJob {
     StoreFailedIds { suffix: FailureLog, is_urgent: bool },
+    StoreSignedFailedIds { suffix: SignedSuffix, is_urgent: bool, committee_version: u32 },
+    AnswerFailureLogQuery(Vec<(AccountId, FailurePosition)>),
 }
 
 impl Payments {
@@ -24,6 +26,25 @@ impl Payments {
         match message {
             PaymentsMessage::FailedIds { suffix, is_urgent } => {
                 return Ok(Some(PaymentsJob::StoreFailedIds { suffix, is_urgent }));
+            }
+            PaymentsMessage::SignedFailedIds { suffix, is_urgent, committee_version } => {
+                return Ok(Some(PaymentsJob::StoreSignedFailedIds {
+                    suffix,
+                    is_urgent,
+                    committee_version,
+                }));
+            }
+            PaymentsMessage::FailureLogOffer { epoch, versions, nonce } => {
+                self.failure_backup.handover.handle_offer(step, from, epoch, versions, nonce)
+            }
+            PaymentsMessage::FailureLogOfferAck(nonce) => {
+                self.failure_backup.handover.handle_ack(from, nonce)
+            }
+            PaymentsMessage::FailureLogQuery(ends) => {
+                return Ok(Some(PaymentsJob::AnswerFailureLogQuery(ends)));
+            }
+            PaymentsMessage::FailureLogs(logs) => {
+                self.failure_backup.handover.handle_logs(step, from, logs)
             }
             PaymentsMessage::FailedIdsAck { end, copy } => {
                 failure_backup::handle_ack(step, &mut self.failure_backup, from, end, copy)?;

@@ -7,7 +7,7 @@ use kupari_types::{AccountId, Header};
 use crate::api::{BalanceAlert, Failure, PaymentAction};
 use crate::formats::define_tagged_enum;
 use crate::history::{AcceptedPayment, HistoryBody};
-use crate::message::{FailedId, FailureLog};
+use crate::message::{FailedId, FailureLog, SignedSuffix};
 use crate::payments::state::claims::TimedClaim;
 use crate::state::{HistorySink, MemberState, QueueIndex};
 
@@ -52,6 +52,8 @@ define_tagged_enum! {
         AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>) = 54,
         /// Sets or removes the claims of these queued payments.
         UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>) = 58,
+        /// Continues or replaces the copy of another member's log of failed ids, with a verified signature.
+        StoreSignedFailedIds(AccountId, SignedSuffix) = 112,
         /// A `Fail` of an id that failed in the same way before a rollback, and so is no duplicate.
         RepeatFailure(QueueIndex, Failure) = 120,
         /// Notes that the log of failed ids has those of data versions 2 and 3.
@@ -108,6 +110,9 @@ impl MemberState {
             PaymentsRecord::FinishFailedIdImport => self.payments.has_imported_failed_ids = true,
             PaymentsRecord::LogFailedId(id) => self.log_failed_id(*id),
             PaymentsRecord::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
+            PaymentsRecord::StoreSignedFailedIds(owner, suffix) => {
+                self.store_signed_failed_ids(*owner, suffix)
+            }
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
             &PaymentsRecord::SetClockSynchronized(value) => self.set_clock_synchronized(value),

@@ -54,6 +54,15 @@ pub(crate) struct PaymentsState {
 impl Section for PaymentsState {
     const NAME: &str = "payments";
     const VERSION: u32 = 1;
+
+    fn write_extension(&self, bytes: &mut Vec<u8>) -> std::io::Result<()> {
+        self.failures.signatures.serialize(bytes)
+    }
+
+    fn read_extension(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.failures.signatures = BorshDeserialize::deserialize(bytes)?;
+        Ok(())
+    }
 }
 
 impl MemberState {

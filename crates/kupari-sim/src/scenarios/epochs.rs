@@ -1,6 +1,7 @@
 //! Handovers between committees.
 
 mod ancestor_paths;
+mod failed_ids;
 mod hidden_certificates;
 mod keys;
 mod pairs;

@@ -26,7 +26,7 @@ use crate::history::catch_damage;
 use crate::history::forgotten::list_sealed_heads;
 use crate::leader::Leader;
 use crate::message::{CatchUpMessage, FeedMessage};
-use crate::payments::failure_backup::store_suffix;
+use crate::payments::failure_backup::{answer_log_query, store_signed_suffix, store_suffix};
 use crate::payments::handler::PaymentsJob;
 use crate::state::Committed;
 use crate::step::Step;
@@ -153,6 +153,19 @@ impl Leader {
                 Job::Payments(PaymentsJob::StoreFailedIds { suffix, is_urgent }) => {
                     store_suffix(step, &mut self.payments.failure_backup, peer, suffix, is_urgent)
                         .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
+                }
+                Job::Payments(PaymentsJob::StoreSignedFailedIds {
+                    suffix,
+                    is_urgent,
+                    committee_version,
+                }) => {
+                    let backup = &mut self.payments.failure_backup;
+                    store_signed_suffix(step, backup, peer, suffix, is_urgent, committee_version)
+                        .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
+                }
+                Job::Payments(PaymentsJob::AnswerFailureLogQuery(ends)) => {
+                    self.jobs.charge_answer(now_ms, peer, answer_log_query(step, peer, &ends));
+                    Ok(())
                 }
                 Job::CatchUp(CatchUpJob::Audit(headers)) => {
                     let (mut remaining, mut byte_count) = (headers.as_slice(), 0);

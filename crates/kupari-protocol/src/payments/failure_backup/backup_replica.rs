@@ -4,7 +4,9 @@ use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::is_successor;
-use crate::message::{FailureLog, FailurePosition, MAX_FAILURE_CAPACITY, PaymentsMessage};
+use crate::message::{
+    FailureLog, FailurePosition, MAX_FAILURE_CAPACITY, PaymentsMessage, SignedSuffix,
+};
 use crate::payments::failure_backup::FailureBackup;
 use crate::payments::record::PaymentsRecord;
 use crate::state::MemberState;
@@ -35,6 +37,58 @@ pub(crate) fn store_suffix(
     }
     failure_backup.pending_acks.insert(owner, copy);
     Ok(byte_count)
+}
+
+/// Like [`store_suffix`], for an `owner` that counts a quorum in the committees up to `committee_version`.
+pub(crate) fn store_signed_suffix(
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
+    owner: AccountId,
+    signed: SignedSuffix,
+    is_urgent: bool,
+    committee_version: u32,
+) -> Result<usize, InvalidData> {
+    if !step.is_version_9_active() {
+        return store_suffix(step, failure_backup, owner, signed.suffix, is_urgent);
+    }
+    let (stored, end) = (step.state().get_failure_log(owner), signed.suffix.end);
+    let copy = is_ahead(stored, end).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
+    let byte_count = WRITE_COST_FACTOR * get_encoded_size(&signed)
+        + get_encoded_size(&copy)
+        + size_of::<u64>() * stored.ids.len() / WRITE_COST_FACTOR;
+    // The owner may have missed some admissions.
+    let max_length = 2 * step.state().get_failure_capacity();
+    let is_stored = store_verified_copy(step, owner, signed, max_length, is_urgent);
+    if committee_version >= step.membership.get_next_committee_version()
+        || failure_backup.handover.admit_stale_owner(step, is_stored)
+    {
+        failure_backup.pending_acks.insert(owner, copy);
+    } else {
+        failure_backup.pending_acks.remove(&owner);
+    }
+    Ok(byte_count)
+}
+
+/// Stores the copy that `signed` completes, if it is later than the stored one, has at most `max_length`
+/// entries and is signed by `owner`. Returns whether that is so.
+pub(super) fn store_verified_copy(
+    step: &mut Step,
+    owner: AccountId,
+    signed: SignedSuffix,
+    max_length: usize,
+    is_urgent: bool,
+) -> bool {
+    let state = step.state();
+    let is_valid = state.lacks_failure_copy(owner, signed.get_version())
+        && signed.complete_copy(state.get_failure_log(owner)).is_some_and(|copy| {
+            copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
+                && signed.signature.verify_copy(&step.membership, owner, &copy)
+        });
+    if is_valid {
+        let record = PaymentsRecord::StoreSignedFailedIds(owner, signed);
+        if is_urgent { step.record(record) } else { step.record_lazily(record) }
+    }
+    is_valid
 }
 
 /// Acknowledges the copies that are committed.

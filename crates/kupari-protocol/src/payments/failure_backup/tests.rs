@@ -40,7 +40,7 @@ fn cancel_ids(step: &mut Step, count: usize) -> FailureLog {
     (0..count).for_each(|index| step.record(PaymentsRecord::CancelId(index.to_string())));
     let log = step.state().get_failure_log(OWNER).clone();
     let failure_backup = &mut create_backup(step);
-    create_suffix(step, failure_backup, &log, Some(FailurePosition::default()))
+    create_suffix(step, failure_backup, &log, Some(FailurePosition::default())).suffix
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn create_suffix_for(
     let mut step = create_step(&TestNetwork::new(member_count, 0));
     let (failure_backup, owner_key) = (&mut create_backup(&step), FailureKey(Digest::default()));
     step.working.failure_key = owner_key;
-    create_suffix(&mut step, failure_backup, log, Some(copy_end))
+    create_suffix(&mut step, failure_backup, log, Some(copy_end)).suffix
 }
 
 fn create_long_log(count: u64) -> FailureLog {
@@ -175,5 +175,38 @@ fn copy_from_before_an_admission_is_recovered() {
         let failure_backup = &mut create_backup(&restored);
         recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
         assert_eq!(restored.state().get_failure_log(OWNER).end, log.end);
+    }
+}
+
+#[test]
+fn signed_copy_is_continued_only_by_its_owner() {
+    let network = TestNetwork::new(4, 0);
+    let mut owner = create_step(&network);
+    let mut holder = Step::from_test_network(&network);
+    assert!(owner.is_version_9_active());
+    let mut end = FailurePosition::default();
+    for id in ["first", "second"] {
+        owner.record(PaymentsRecord::CancelId(id.to_owned()));
+        let (log, failure_backup) =
+            (owner.state().get_failure_log(OWNER).clone(), &mut create_backup(&owner));
+        let signed = create_suffix(&mut owner, failure_backup, &log, Some(end));
+        let mut store_copy = |owner, signed| {
+            backup_replica::store_verified_copy(
+                &mut holder,
+                owner,
+                signed,
+                MAX_FAILURE_CAPACITY,
+                true,
+            )
+        };
+        let encoded = encode(&signed);
+        let mutations = iter_mutations(&encoded).filter_map(|bytes| decode(&bytes).ok());
+        for mutation in mutations.filter(|mutation| *mutation != signed) {
+            assert!(!store_copy(OWNER, mutation));
+        }
+        assert!(!store_copy(AccountId(1), signed.clone()));
+        assert!(store_copy(OWNER, signed.clone()) && !store_copy(OWNER, signed));
+        end = log.end;
+        assert_eq!(holder.state().get_failure_log(OWNER).ids, log.ids);
     }
 }

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::AccountId;
 
-use crate::message::{FailedId, FailureLog, compute_failure_capacity};
+use crate::message::{
+    CopyVersion, FailedId, FailureLog, FailureSignature, SignedSuffix, compute_failure_capacity,
+};
 use crate::state::MemberState;
 
 static EMPTY_LOG: LazyLock<FailureLog> = LazyLock::new(FailureLog::default);
@@ -19,6 +21,9 @@ pub(crate) struct Failures {
     recovered_ids: BTreeSet<FailedId>,
     /// Whether it lost others too, and no operator has reconciled that.
     pub has_gap: bool,
+    /// By owner, for the `logs` that it has signed.
+    #[borsh(skip)]
+    pub signatures: BTreeMap<AccountId, FailureSignature>,
 }
 
 impl MemberState {
@@ -56,17 +61,45 @@ impl MemberState {
 
     pub(crate) fn log_failed_id(&mut self, id: FailedId) {
         let capacity = self.get_failure_capacity();
-        self.payments.failures.logs.entry(self.member).or_default().push(id, capacity);
+        let log = self.payments.failures.logs.entry(self.member).or_default();
+        log.push(id, capacity);
+        // In version 8, a log that was longer than the capacity after an admission never shrinks.
+        if self.chain.ledger.governance.upgrade.is_version_9_active() {
+            log.ids.drain(..log.ids.len().saturating_sub(capacity));
+        }
     }
 
     pub(crate) fn store_failed_ids(&mut self, owner: AccountId, suffix: &FailureLog) {
         let capacity = self.get_failure_capacity();
         self.payments.failures.logs.entry(owner).or_default().apply_suffix(suffix, capacity);
+        self.payments.failures.signatures.remove(&owner);
+    }
+
+    pub(crate) fn store_signed_failed_ids(&mut self, owner: AccountId, suffix: &SignedSuffix) {
+        if let Some(copy) = suffix.complete_copy(self.get_failure_log(owner)) {
+            self.payments.failures.logs.insert(owner, copy);
+            self.payments.failures.signatures.insert(owner, suffix.signature);
+        }
+    }
+
+    pub(crate) fn failure_signatures(&self) -> &BTreeMap<AccountId, FailureSignature> {
+        &self.payments.failures.signatures
+    }
+
+    /// Returns whether a signed copy of the log of `owner` at `version` replaces the stored one.
+    pub(crate) fn lacks_failure_copy(&self, owner: AccountId, version: CopyVersion) -> bool {
+        let count = self.get_failure_log(owner).end.count;
+        match self.payments.failures.signatures.get(&owner) {
+            Some(&FailureSignature { key_version, .. }) => {
+                version > CopyVersion { key_version, count }
+            }
+            None => version.count >= count.max(1),
+        }
     }
 
     pub(crate) fn recover_failed_ids(&mut self, copy: &FailureLog) {
         let capacity = self.get_failure_capacity();
-        let Failures { logs, recovered_ids, has_gap } = &mut self.payments.failures;
+        let Failures { logs, recovered_ids, has_gap, .. } = &mut self.payments.failures;
         let log = logs.entry(self.member).or_default();
         let known_ids: HashSet<&FailedId> = log.ids.iter().collect();
         recovered_ids.extend(copy.ids.iter().filter(|id| !known_ids.contains(id)));
