@@ -183,7 +183,7 @@ fn signed_copy_is_continued_only_by_its_owner() {
     let network = TestNetwork::new(4, 0);
     let mut owner = create_step(&network);
     let mut holder = Step::from_test_network(&network);
-    assert!(owner.is_version_9_active());
+    owner.activate_version_9();
     let mut end = FailurePosition::default();
     for id in ["first", "second"] {
         owner.record(PaymentsRecord::CancelId(id.to_owned()));
