@@ -17,10 +17,10 @@ use kupari_types::ledger::api::{
     TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    AccountStatus, Block, HeadCollector, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate,
-    LedgerView, LightList, LightQuery, LightRecord, LightView, SettledHead, SettledHeadQuery,
-    Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer, TimeAnswer,
-    Transaction, UpdateAnswer, UpdateQuery,
+    AccountStatus, Block, FormatVersion, HeadCollector, HeightAnswer, LedgerSigned,
+    LedgerStatement, LedgerUpdate, LedgerView, LightList, LightQuery, LightRecord, LightView,
+    OwnerStatus, SettledHead, SettledHeadQuery, Settlement, SettlementList, SignedCut,
+    SignedTransaction, StatusAnswer, TimeAnswer, Transaction, UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
@@ -111,16 +111,44 @@ impl LedgerClient {
         Ok(height)
     }
 
-    /// Returns what the next request of the owner of `account` needs. It needs no credentials.
+    /// Returns the format version that the ledger has activated. It needs no credentials, and is not signed.
+    pub async fn get_active_version(&self) -> Result<FormatVersion, LedgerError> {
+        self.get_height(0).await?;
+        Ok(self.connection.active_version.load(Ordering::Relaxed))
+    }
+
+    /// Returns this client's membership with the ledger's latest roster. It needs no credentials.
+    ///
+    /// The ledger of an earlier release has the roster only in its view. If this client may not read that,
+    /// its membership is returned as it is.
+    pub async fn get_membership(&self) -> Result<Arc<Membership>, LedgerError> {
+        match self.connection.send_request(self.connection.create_get_request("roster")).await {
+            Ok((_, body)) => {
+                self.membership.with_encoded_roster(&body).ok_or(LedgerError::InvalidSignature)
+            }
+            Err(LedgerError::Refused(problem)) if problem.code == "not_found" => {
+                match self.get_view().await {
+                    Err(LedgerError::Refused(problem)) if problem.code == Problem::UNAUTHORIZED => {
+                        Ok(self.membership.clone())
+                    }
+                    result => Ok(self.membership.with_roster(&result?.governance.roster)),
+                }
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns what the next request of the owner of `account` needs, without and with the ledger's signature.
+    /// It needs no credentials.
     pub async fn get_owner_status(
         &self,
         account: AccountId,
-    ) -> Result<kupari_types::ledger::OwnerStatus, LedgerError> {
+    ) -> Result<(OwnerStatus, LedgerSigned<OwnerStatus>), LedgerError> {
         let request = self.connection.create_get_request("owner").query(&[("account", account.0)]);
-        self.fetch_statement(request, |it: &kupari_types::ledger::OwnerStatus| {
-            it.account == account
-        })
-        .await
+        let (status, body) = self.connection.send_request(request).await?;
+        let owner: OwnerStatus = self.verify_statement(status, &body)?;
+        let signed = decode(&body).ok().filter(|_| owner.account == account);
+        Ok((owner, signed.ok_or(LedgerError::Malformed(status))?))
     }
 
     /// Returns the verified Unix time in milliseconds that the ledger's system clock showed during this

@@ -78,6 +78,10 @@ pub enum ExecutionError {
         "the new node key is not valid, has been used before, or is an owner key or an applicant's"
     )]
     InvalidNodeKey,
+    #[error(
+        "format version {0} has become active, which has another form for new keys; repeat the command"
+    )]
+    WrongForm(FormatVersion),
     #[error("the account has replaced its node key {0} times, which is the limit")]
     TooManyKeys(u32),
     #[error("the node key that signed the transaction is frozen")]
@@ -337,6 +341,9 @@ impl Contract {
         if !matches!(signed.transaction, Transaction::SubmitFraudProof(_)) {
             key_result.clone()?;
         }
+        if !signed.transaction.is_allowed_in(self.get_active_version()) {
+            return Err(ExecutionError::WrongForm(self.get_active_version()));
+        }
         match &signed.transaction {
             Transaction::SubmitCheckpoint { entries, .. } => self.merge_checkpoint(entries),
             Transaction::SubmitFraudProof(proof) => {
@@ -369,7 +376,14 @@ impl Contract {
                 self.swap_writer_record(get_sender(), committee_version, [expected, record])
             }
             Transaction::Redeem(request) => self.execute_redemption(request),
-            Transaction::Owner(request) => self.execute_owner_request(request),
+            Transaction::Owner(request) => self.execute_owner_request(request, None),
+            Transaction::ReplaceNodeKey(request, proof) => {
+                self.execute_owner_request(request, Some(proof))
+            }
+            Transaction::ConfirmEndorsedApplication(application, endorsement) => {
+                application.terms.verify_endorsement(&self.membership, endorsement)?;
+                self.add_application(application)
+            }
             Transaction::ConfirmApplication(application) => self.add_application(application),
             Transaction::SetAddresses(record) => self.set_addresses(get_sender(), record),
             &Transaction::SupportVersion(version) => self.set_member_version(get_sender(), version),

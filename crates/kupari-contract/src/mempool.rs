@@ -98,6 +98,10 @@ impl Mempool {
         if !(min..=max).contains(&found) {
             return Err(AdmissionError::StaleReference { found, min, max });
         }
+        let active_version = self.view.governance.upgrade.active_version;
+        if !transaction.signed.transaction.is_allowed_in(active_version) {
+            return Err(AdmissionError::WrongForm(active_version));
+        }
         match (&transaction.signed.transaction, transaction.signed.sender()) {
             (Transaction::SubmitFraudProof(proof), sender) => {
                 if proof.has_taken_effect(&self.view) {
@@ -126,7 +130,7 @@ impl Mempool {
                 }
                 self.light.push(account, transaction)?;
             }
-            (Transaction::Owner(signed), _) => {
+            (Transaction::Owner(signed) | Transaction::ReplaceNodeKey(signed, _), _) => {
                 let (membership, view, signed) = (&self.membership, &self.view, signed.clone());
                 if let Some(status) = self.owners.push(membership, view, &signed, transaction)? {
                     return Ok(status);

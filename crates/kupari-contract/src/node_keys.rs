@@ -5,7 +5,9 @@
 
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{EvidenceExpiry, Governance, SignedTransaction, WriterRecord};
-use kupari_types::{AccountId, Digest, KeyChange, MAX_GENERATION, MAX_KEY_VERSION, NodeKeys};
+use kupari_types::{
+    AccountId, Digest, KeyChange, KeyProof, MAX_GENERATION, MAX_KEY_VERSION, NodeKeys,
+};
 
 use crate::contract::compute_closing_height;
 use crate::{Contract, ExecutionError};
@@ -17,6 +19,7 @@ impl Contract {
         account: AccountId,
         owner_key: Option<PublicKey>,
         node_keys: Option<&NodeKeys>,
+        key_proof: Option<&KeyProof>,
     ) -> Result<(), ExecutionError> {
         // Whoever got the frozen key later would own the account.
         let next_owner_key = owner_key.or(self.state.governance.get_owner(account).key);
@@ -30,6 +33,8 @@ impl Contract {
             if keys.signing_key == next_owner_key
                 || self.membership.validate_new_keys(&record).is_err()
                 || self.find_similar_application(&record).is_some()
+                || key_proof
+                    .is_some_and(|it| !it.verify_endorsement(&self.membership, account, keys))
             {
                 return Err(ExecutionError::InvalidNodeKey);
             }

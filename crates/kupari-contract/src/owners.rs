@@ -5,7 +5,7 @@ use kupari_types::ledger::{
     Governance, Motion, OwnerAction, OwnerRequest, SignedOwnerRequest, Tally, TransferKind,
     WalletTransfer,
 };
-use kupari_types::{AccountId, Digest, Domain, MemberSet};
+use kupari_types::{AccountId, Digest, Domain, KeyProof, MemberSet};
 
 use crate::contract::compute_closing_height;
 use crate::{Contract, ExecutionError};
@@ -15,6 +15,7 @@ impl Contract {
     pub(crate) fn execute_owner_request(
         &mut self,
         signed: &SignedOwnerRequest,
+        key_proof: Option<&KeyProof>,
     ) -> Result<bool, ExecutionError> {
         let (request, governance) = (&signed.request, &self.state.governance);
         let (account, digest) = (request.account, request.compute_digest(&self.membership));
@@ -49,7 +50,7 @@ impl Contract {
             OwnerAction::Redeem { .. } => return Err(ExecutionError::InvalidRedemption),
             OwnerAction::Dissolve => self.dissolve_network(account)?,
             OwnerAction::ChangeNodeKey { owner_key, node_keys } => {
-                self.change_node_key(account, *owner_key, node_keys.as_deref())?
+                self.change_node_key(account, *owner_key, node_keys.as_deref(), key_proof)?
             }
         }
         let owner = self.state.governance.owners.entry(account).or_default();

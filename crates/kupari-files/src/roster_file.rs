@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use kupari_types::encoding::{decode, encode};
-use kupari_types::{Membership, Roster};
+use kupari_types::Membership;
+use kupari_types::encoding::encode;
 use serde::{Deserialize, Serialize};
 
 use crate::{read_json, write_json};
 
-/// A [`Roster`] that is not verified yet, in hexadecimal digits.
+/// A [`Roster`](kupari_types::Roster) that is not verified yet, in hexadecimal digits.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct EncodedRoster(#[serde(with = "hex")] Vec<u8>);
@@ -23,9 +23,7 @@ impl EncodedRoster {
 
     /// Returns `genesis` with this roster, if it is empty or the ledger has signed it.
     pub fn extend_membership(&self, genesis: &Arc<Membership>) -> Option<Arc<Membership>> {
-        let roster = decode::<Roster>(&self.0).ok()?;
-        let is_valid = roster == Roster::default() || roster.verify(&genesis.config);
-        is_valid.then(|| genesis.with_roster(&roster.into()))
+        genesis.with_encoded_roster(&self.0)
     }
 }
 

@@ -106,7 +106,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
         file_threads: Arc::new(Semaphore::new(MAX_FILE_THREADS)),
     };
-    // These reveal only the height, an owner's next serial number and the mirror's health,
+    // These reveal only the height, the roster, an owner's next serial number and the mirror's health,
     // or concern a signed body that the caller already has.
     let public_routes = Router::new()
         .route("/livez", get(StatusCode::OK))
@@ -115,6 +115,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/height", get(get_height))
         .route("/v1/time", get(get_time))
         .route("/v1/owner", get(get_owner))
+        .route("/v1/roster", get(get_roster))
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
@@ -195,6 +196,11 @@ async fn get_owner(
     let (account, publication) =
         (kupari_types::AccountId(query?.account), server.confirm_publication().await?);
     Ok(create_signed_response(&server.shared, OwnerStatus::new(&publication.view, account)))
+}
+
+async fn get_roster(State(server): ServerState) -> Result<impl IntoResponse, ApiError> {
+    let roster = server.confirm_publication().await?.encode_roster();
+    Ok(([(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")], roster))
 }
 
 async fn get_time(

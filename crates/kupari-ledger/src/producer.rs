@@ -47,6 +47,8 @@ pub(crate) struct Publication {
     pub(crate) view: Arc<LedgerView>,
     /// Filled on first use, because it has every light account.
     encoded_view: OnceLock<Bytes>,
+    /// Filled on first use, and shared by the publications with one roster.
+    encoded_roster: Arc<OnceLock<Bytes>>,
     /// The views in the latest answers to an [`UpdateQuery`], oldest first.
     encoded_updates: Mutex<VecDeque<(ViewBase, Bytes)>>,
     pub(crate) accounts_json: Bytes,
@@ -83,6 +85,9 @@ impl Publication {
             deposits,
             incoming,
             encoded_view: OnceLock::new(),
+            encoded_roster: (previous
+                .filter(|it| it.view.governance.roster == view.governance.roster))
+            .map_or_else(Arc::default, |previous| previous.encoded_roster.clone()),
             encoded_updates: Mutex::default(),
             accounts_json: serde_json::to_vec(&AccountList::from_view(membership, &view))?.into(),
             signed_view,
@@ -96,6 +101,10 @@ impl Publication {
 
     pub(crate) fn encode_view(&self) -> Bytes {
         self.encoded_view.get_or_init(|| encode(&self.signed_view).into()).clone()
+    }
+
+    pub(crate) fn encode_roster(&self) -> Bytes {
+        self.encoded_roster.get_or_init(|| encode(&self.view.governance.roster).into()).clone()
     }
 
     /// Encodes a [`SignedView`] once for all nodes. With 20,000 changed accounts it has megabytes.

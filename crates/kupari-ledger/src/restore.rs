@@ -72,8 +72,12 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
     let restore = Restore::open(config, membership.into(), keys)?;
     let collector = Arc::new(Mutex::new(restore.create_collector()?));
-    let endpoint =
-        Endpoint::bind(config, LatestMembership::new(restore.membership.clone()), &restore.keys)?;
+    // No node presents a view that the collector has, so those must supply their keys here.
+    let latest = LatestMembership::new(restore.membership.clone());
+    for chain in &collector.lock().await.chains {
+        latest.update(&restore.membership.with_roster(&chain.view.governance.roster));
+    }
+    let endpoint = Endpoint::bind(config, latest, &restore.keys)?;
     let router = http::create_restore_router(endpoint.access.clone(), collector.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},

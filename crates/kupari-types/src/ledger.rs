@@ -60,10 +60,14 @@ pub use self::upgrade::{
 };
 pub use self::view::{BlockStamp, LedgerView, ViewChanges};
 pub use self::writer_record::{ClaimKind, SignedRequest, WitnessRequest, WriterRecord};
+use crate::crypto::Endorsement;
 use crate::{
-    AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, MemberRecord, MemberSet,
-    SignedHeader,
+    AccountId, Batch, CutEntry, Digest, Epoch, Generation, Header, KeyProof, MemberRecord,
+    MemberSet, SignedHeader,
 };
+
+/// The format version from which each new node key signs for its account.
+const KEY_PROOF_VERSION: FormatVersion = 9;
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
@@ -373,9 +377,47 @@ pub enum Transaction {
     UploadCheckpoint(CheckpointPart),
     /// Asks for a handover that keeps the committee, and so ends the sender's abstention on absent payers.
     RequestHandover,
+    /// An `Owner` request that replaces a node key. From format version 9 on, only this form does.
+    ReplaceNodeKey(SignedOwnerRequest, KeyProof),
+    /// A `ConfirmApplication` with its [`Application::endorsement`]. From format version 9 on, only this form counts.
+    ConfirmEndorsedApplication(Box<Application>, Endorsement),
 }
 
 impl Transaction {
+    /// Returns the form of the request `signed` in `active_version`. A request with new node keys has a `key_proof`.
+    pub fn create_owner_request(
+        signed: SignedOwnerRequest,
+        key_proof: Option<KeyProof>,
+        active_version: FormatVersion,
+    ) -> Self {
+        match key_proof.filter(|_| active_version >= KEY_PROOF_VERSION) {
+            Some(key_proof) => Self::ReplaceNodeKey(signed, key_proof),
+            None => Self::Owner(signed),
+        }
+    }
+
+    /// Returns the form of the confirmation of `application` in `active_version`.
+    pub fn create_confirmation(
+        mut application: Application,
+        active_version: FormatVersion,
+    ) -> Self {
+        match application.endorsement.take().filter(|_| active_version >= KEY_PROOF_VERSION) {
+            Some(endorsement) => Self::ConfirmEndorsedApplication(application.into(), endorsement),
+            None => Self::ConfirmApplication(application.into()),
+        }
+    }
+
+    /// Returns whether a block of `active_version` may have a transaction of this form.
+    pub fn is_allowed_in(&self, active_version: FormatVersion) -> bool {
+        let needs_key_proofs = active_version >= KEY_PROOF_VERSION;
+        match self {
+            Self::ReplaceNodeKey(..) | Self::ConfirmEndorsedApplication(..) => needs_key_proofs,
+            Self::ConfirmApplication(_) => !needs_key_proofs,
+            Self::Owner(signed) => !needs_key_proofs || signed.request.find_node_keys().is_none(),
+            _ => true,
+        }
+    }
+
     /// Returns the swap of `expected` for `record`, which rests on the witnesses of `committee_version`.
     pub fn create_swap(
         committee_version: u32,

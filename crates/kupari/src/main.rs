@@ -13,6 +13,7 @@ mod ledger_session;
 mod logging;
 mod payment_run;
 mod prompt;
+mod public_key;
 mod sibling_probe;
 
 use std::process::ExitCode;

@@ -38,6 +38,8 @@ def replace_node_key(cluster):
         json.loads(run_checked_command(cluster, "keys", "generate", "--key-file", path, "--json"))["public_key"]
         for path in (node_key_file, owner_key_file)
     )
+    # The key's own signature follows its 64 digits.
+    node_key = node_key[:64]
     options = ["--config", cluster.members[DISHONEST][0].config_file, "--output", request_file]
     options += ["--new-key-file", node_key_file, "--new-owner-key", owner_key]
     run_checked_command(cluster, "member", "rotate-keys", *options)

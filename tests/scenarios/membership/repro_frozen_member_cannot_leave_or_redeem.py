@@ -1,5 +1,5 @@
-# open:
-# open: --destroyed
+# fixed:
+# fixed: --destroyed
 """The owner key alone closes the account, and a redemption needs only the owner and the issuer (docs/membership.md, docs/ledger.md).
 
 The owner freezes the node key, as the runbook says for a stolen key, and then leaves and redeems its wallet.

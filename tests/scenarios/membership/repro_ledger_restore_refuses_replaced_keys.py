@@ -1,4 +1,3 @@
-# open:
 """`kupari ledger restore` rebuilds the ledger from running nodes, with or without a backup (docs/ledger-restore.md).
 
 Each of the four founders has replaced its node key once. Both copies of the ledger are then lost.

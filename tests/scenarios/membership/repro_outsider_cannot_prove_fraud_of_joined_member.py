@@ -1,5 +1,5 @@
-# open:
-# open: --replaced-key
+# fixed:
+# fixed: --replaced-key
 """Anyone can submit proof of a conflict, and the cheater's bond is slashed (the brief, and `kupari challenge --evidence --genesis`).
 
 An admitted firm shows member-0 a double spend while the ledger is down. member-0 stops and exports the evidence. An outsider submits it

@@ -1,4 +1,3 @@
-# open:
 """An owner's request "expires after one closing window" (docs/membership.md, "The owner key").
 
 The online machine, against which the offline owner key protects, writes a request to leave with a later `expiry_height`.

@@ -1,4 +1,3 @@
-# open:
 """After a freeze, "`rotate-keys` can follow at any time" (docs/membership.md, and docs/runbook.md, "A node key is stolen").
 
 A firm has replaced its node key once. The second key is then stolen, and the firm follows the runbook: it freezes the key, rebuilds its

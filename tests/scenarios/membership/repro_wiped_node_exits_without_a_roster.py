@@ -1,5 +1,5 @@
-# open:
-# open: --replaced-key
+# fixed:
+# fixed: --replaced-key
 """A node with an empty disk needs only to be started, and `kupari restore` installs a backup (docs/recovery.md, docs/storage.md).
 
 A founder lists an admitted firm in its address book, which lets it dial that firm's private address (docs/membership.md, "Moving a node").

@@ -95,7 +95,7 @@ def replace_node_key(cluster, member):
     key_file = os.path.join(cluster.root_directory, "net", f"member-{member}", "member.key")
     require_value(cluster.run_command("keys", "generate", "--key-file", key_file + ".new").returncode == 0, "a new key")
     owner_key = re.search(
-        "[0-9a-f]{64}", cluster.run_command("keys", "generate", "--key-file", key_file + ".owner").stdout
+        "[0-9a-f]{64,}", cluster.run_command("keys", "generate", "--key-file", key_file + ".owner").stdout
     )
     options = ["--new-key-file", key_file + ".new", "--new-owner-key", owner_key[0], "--timeout", "60s"]
     result = cluster.run_command("member", "rotate-keys", "--config", nodes[0].config_file, *options)

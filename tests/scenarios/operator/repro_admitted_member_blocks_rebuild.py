@@ -1,5 +1,5 @@
-# open:
-# open: --address-book
+# fixed:
+# fixed: --address-book
 """A node that is running with valid files must start with an empty disk too. The ledger runs throughout.
 
 A firm has joined, and the operator has added it to the node's `deny_file`, or with --address-book to its address
@@ -25,7 +25,7 @@ def admit_member(cluster, name, address):
     genesis, application = ["--genesis", get_path("net", "genesis.json")], get_path("application.json")
     run_checked(cluster, "keys", "generate", "--key-file", get_path("node.key"))
     owner_key = re.search(
-        "[0-9a-f]{64}", run_checked(cluster, "keys", "generate", "--key-file", get_path("owner.key"))
+        "[0-9a-f]{64,}", run_checked(cluster, "keys", "generate", "--key-file", get_path("owner.key"))
     )[0]
     keys = ["--key-file", get_path("node.key"), "--owner-public-key", owner_key]
     amounts = ["--deposit", "100000", "--bond", "100000000"]

@@ -1,4 +1,3 @@
-# open:
 """After a key replacement, a node with an empty disk exits at every start while the ledger is down.
 
 Its siblings run, and have the ledger's signed list of keys. The script restarts the node like the shipped service unit.

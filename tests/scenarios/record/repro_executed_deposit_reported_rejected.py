@@ -1,4 +1,3 @@
-# open:
 """A deposit that the ledger has executed is reported as rejected when the client repeats it during a key replacement.
 
 The client gets 202 and repeats the request, as docs/api.md tells it to. The member's node key is replaced in between.

@@ -1,4 +1,3 @@
-# open:
 """An admitted firm replaces its node key, and later loses its machines. It cannot install a node again.
 
 The firm keeps its current node key, its former node key, its owner key, a backup and the founders' public files.

@@ -1,5 +1,5 @@
-# open:
-# open: --new-keys
+# fixed:
+# fixed: --new-keys
 """`kupari ledger restore` never ends if the ledger has noticed the loss, and a firm has joined since its backup.
 
 Both copies are lost, and the service manager starts the ledger on its empty disk. It writes `lost-block` and exits,

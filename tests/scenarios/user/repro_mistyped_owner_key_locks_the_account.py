@@ -1,5 +1,5 @@
-# open:
-# open: --secret
+# fixed:
+# fixed: --secret
 """`member set-owner-key` accepts a public key with one wrong digit. The account's funds can then never leave the ledger.
 
 --secret passes the contents of the key file, which also has 64 hexadecimal digits, instead of the public key.

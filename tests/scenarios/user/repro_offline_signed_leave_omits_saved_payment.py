@@ -1,4 +1,3 @@
-# open:
 """`member leave --output` submits no checkpoint, so the leaver's balance is released without a payment that it has made.
 
 m0 pays m1, and the payment is saved. Every node then stops for one closing window. m0 leaves with the manual's three

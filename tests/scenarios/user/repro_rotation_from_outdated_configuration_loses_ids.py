@@ -1,4 +1,3 @@
-# open:
 """`member rotate-keys` accepts a configuration with an earlier node key, and then makes the receipt backup unreadable.
 
 m0 replaces its key, and pays an offline payee. It replaces its key again from an administrator's copy of the node's

@@ -1,5 +1,6 @@
 //! HTTP requests to the ledger, with TLS and credentials.
 
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub(super) struct Connection {
     keys: Option<Arc<SecretKeys>>,
     /// The answer to the ledger's latest challenge.
     credential: Arc<Mutex<Option<Credential>>>,
+    /// The format version in the latest response that names one.
+    pub active_version: Arc<AtomicU16>,
 }
 
 impl Connection {
@@ -47,6 +50,7 @@ impl Connection {
             membership,
             keys: None,
             credential: Arc::default(),
+            active_version: Arc::new(NEWEST_FORMAT_VERSION.into()),
         })
     }
 
@@ -98,6 +102,7 @@ impl Connection {
         let header = response.headers().get(FORMAT_VERSION_HEADER);
         if let Some(version) = header.and_then(|value| value.to_str().ok()?.parse().ok()) {
             check_active_version(version, NEWEST_FORMAT_VERSION)?;
+            self.active_version.store(version, Ordering::Relaxed);
         }
         let status = response.status();
         let body = read_body(response).await?;

@@ -27,7 +27,8 @@ fn create_terms(name: &str, keys: &SecretKeys) -> ApplicationTerms {
 
 impl Fixture {
     fn create_confirmation(&self, terms: &ApplicationTerms, keys: &SecretKeys) -> Transaction {
-        Transaction::ConfirmApplication(terms.clone().sign(&self.network.membership, keys).into())
+        let application = terms.clone().sign(&self.network.membership, keys);
+        Transaction::create_confirmation(application, self.ledger.contract().get_active_version())
     }
 
     /// Confirms the application of a firm with the keys of `seed`, and returns the motion to admit it.
@@ -84,6 +85,27 @@ fn application_needs_its_own_name_and_keys() {
             .execute_transaction(AccountId::ISSUER, fixture.create_confirmation(&terms, signer));
         assert!(matches!(outcome, Outcome::Rejected { .. }), "{terms:?}: {outcome:?}");
     }
+}
+
+#[test]
+fn application_cannot_copy_the_endorsement_key_of_another_firm() {
+    let (mut fixture, keys) = (Fixture::from_version(4, 9), create_keys(1));
+    let (mut terms, other) =
+        (create_terms("new", &keys), create_terms("new", &create_keys(2)).member);
+    (terms.member.endorsement_key, terms.member.proof_of_possession) =
+        (other.endorsement_key, other.proof_of_possession);
+    fixture.assert_rejected(
+        AccountId::ISSUER,
+        fixture.create_confirmation(&terms, &keys),
+        "signature",
+    );
+    let earlier_form =
+        Transaction::create_confirmation(terms.sign(&fixture.network.membership, &keys), 8);
+    assert_eq!(
+        fixture.submit_transaction(AccountId::ISSUER, earlier_form),
+        Err(AdmissionError::WrongForm(9))
+    );
+    fixture.confirm_application("new", 2);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use kupari_contract::{AdmissionError, ExecutedBlock, MemoryLedger};
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
-use kupari_types::ledger::{AccountView, FraudProof, SignedTransaction, Transaction, TransferKind};
+use kupari_types::ledger::{
+    AccountView, FormatVersion, FraudProof, SignedTransaction, Transaction, TransferKind,
+};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{AccountId, Batch, Cut, Digest, SignedHeader};
 
@@ -44,6 +46,15 @@ pub fn create_locks(batches: &[Batch]) -> Transaction {
 impl Fixture {
     pub fn new(member_count: usize) -> Self {
         Self::from_network(TestNetwork::new(member_count, DEPOSIT))
+    }
+
+    /// Returns a network that has activated `version`.
+    pub fn from_version(member_count: usize, version: FormatVersion) -> Self {
+        let mut fixture = Self::new(member_count);
+        while fixture.ledger.contract().get_active_version() < version {
+            fixture.submit_from_each(0..member_count as u32, Transaction::SupportVersion(version));
+        }
+        fixture
     }
 
     pub fn from_network(network: TestNetwork) -> Self {

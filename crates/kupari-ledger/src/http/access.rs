@@ -100,7 +100,7 @@ impl AccessControl {
     }
 }
 
-/// The middleware of every route that reveals more than the height.
+/// The middleware of every route that reveals more than the height and the roster.
 pub(super) async fn require_reader(
     State(access): State<Arc<AccessControl>>,
     request: Request,

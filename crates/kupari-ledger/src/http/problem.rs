@@ -78,7 +78,7 @@ impl IntoResponse for ApiError {
             Self::Admission(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large", false),
             Self::Admission(
                 Unsigned | InvalidSignature(_) | FrozenKey(_) | NotIssuer | NotOwner(_),
-            ) => (StatusCode::FORBIDDEN, "invalid_signature", false),
+            ) => (StatusCode::FORBIDDEN, Problem::INVALID_SIGNATURE, false),
             Self::Admission(StaleReference { .. }) => {
                 (StatusCode::CONFLICT, Problem::STALE_REFERENCE, true)
             }
@@ -91,7 +91,7 @@ impl IntoResponse for ApiError {
             Self::Admission(
                 UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
                 | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart
-                | InvalidRedemptionId,
+                | InvalidRedemptionId | InvalidKeyProof | WrongForm(_),
             )
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
@@ -108,7 +108,7 @@ impl IntoResponse for ApiError {
             Self::UnreadableSettlement => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_settlement", true)
             }
-            Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
+            Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, Problem::UNAUTHORIZED, false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
             Self::AwaitingMembers => {

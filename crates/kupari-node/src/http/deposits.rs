@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use kupari_client::api::{Deposit, ErrorCode, NewDeposit};
 use kupari_client::{LedgerClient, LedgerError, Sender};
+use kupari_contract::ExecutionError;
 use kupari_protocol::api::{AccountRequest, Operation, Permission, RequestError, Response};
 use kupari_types::ledger::Transaction;
 use kupari_types::{Digest, Domain, MAX_ID_BYTES};
@@ -114,12 +115,12 @@ async fn wait_for_balance(api: &Api, height: u64, deadline: Instant) -> bool {
 
 impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
-        match error {
-            LedgerError::Rejected { .. } => {
+        match &error {
+            // The ledger checks the key first, so an earlier call may have executed a deposit that fails for that.
+            LedgerError::Rejected { reason, .. }
+                if *reason != ExecutionError::FrozenKey.to_string() =>
+            {
                 Self::new(ErrorCode::DepositRejected, "amount_minor", error)
-            }
-            LedgerError::Refused(_) if !error.is_retryable() => {
-                Self::new(ErrorCode::DepositRejected, "id", error)
             }
             _ => RequestError::NotReady(format!("the ledger: {error}")).into(),
         }

@@ -187,6 +187,10 @@ impl Follower {
             time_ms: read_unix_time_ms(),
         };
         let result = self.client.fetch_update(&query).await;
+        // A ledger that has lost blocks may lack this node's key, which the view's roster has.
+        if has_problem_code(&result, Problem::UNAUTHORIZED) {
+            self.present_view(latest).await?;
+        }
         if !has_problem_code(&result, Problem::UNKNOWN_BLOCK) || latest.signature.is_none() {
             return result;
         }

@@ -37,7 +37,8 @@ impl ViewStore {
         Self::from_directory(setup.membership.clone(), &setup.config.data_directory)
     }
 
-    pub(crate) fn from_directory(membership: Arc<Membership>, directory: &Path) -> Self {
+    /// Returns the store in the data `directory` of a node of `membership`.
+    pub fn from_directory(membership: Arc<Membership>, directory: &Path) -> Self {
         Self { membership, directory: directory.to_owned() }
     }
 

@@ -18,6 +18,8 @@ const SOURCE_HANDSHAKES_PER_SECOND: u64 = 100;
 const SPARE_SOURCE_BURST: u64 = 256;
 /// The links that one member may open. A failover takes one or two.
 const LINK_LIMIT: RateLimit = RateLimit::new(2, 16);
+/// Anybody may ask for the roster, which can have hundreds of kilobytes.
+const ROSTER_QUERY_LIMIT: RateLimit = RateLimit::new(2, 16);
 
 pub(super) struct Admission {
     origin: Instant,
@@ -26,6 +28,7 @@ pub(super) struct Admission {
     source_handshakes: Vec<RateLimit>,
     /// By member.
     links: Vec<RateLimit>,
+    roster_queries: RateLimit,
 }
 
 impl Admission {
@@ -38,6 +41,7 @@ impl Admission {
             all_handshakes: RateLimit::new(HANDSHAKES_PER_SECOND, 2 * burst),
             source_handshakes: vec![source_limit; SOURCE_BUCKET_COUNT],
             links: vec![LINK_LIMIT; kupari_types::MAX_MEMBER_COUNT],
+            roster_queries: ROSTER_QUERY_LIMIT,
         }
     }
 
@@ -59,6 +63,12 @@ impl Admission {
     pub fn admit_link(&mut self, member: AccountId) -> bool {
         let now_ms = self.get_time_ms();
         self.links[member.index()].try_acquire(now_ms)
+    }
+
+    /// Returns whether the node may send its roster once more.
+    pub fn admit_roster_query(&mut self) -> bool {
+        let now_ms = self.get_time_ms();
+        self.roster_queries.try_acquire(now_ms)
     }
 
     fn get_time_ms(&self) -> u64 {

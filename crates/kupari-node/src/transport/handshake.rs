@@ -79,7 +79,7 @@ pub(super) struct Policy {
     pub public_members: MemberSet,
     /// The nodes to which a handshake is in progress, and since when.
     dialed_nodes: HashMap<NodeId, Instant>,
-    admission: Admission,
+    pub admission: Admission,
 }
 
 impl Policy {
@@ -238,9 +238,13 @@ impl Handshaker {
         let handshake = async {
             let (source, version) =
                 (tcp_stream.peer_addr()?.ip(), self.lock_policy().active_version);
-            let (hello, welcome) =
-                Hello::receive(&mut tcp_stream, version, |hello| self.admit_hello(source, hello))
-                    .await?;
+            let mut received = None;
+            let admit = |hello: &Hello| self.admit_hello(source, received.insert(*hello));
+            let result = Hello::receive(&mut tcp_stream, version, admit).await;
+            if let Some(hello) = received {
+                self.answer_roster_query(&hello, &mut tcp_stream).await?;
+            }
+            let (hello, welcome) = result?;
             let remote = hello.dialer;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let remote_key = self.find_key(remote)?;

@@ -95,6 +95,14 @@ impl Step {
         self.membership.roster().find_key_version(self.member) == Some(self.gate.key_version())
     }
 
+    /// Returns whether the member has replaced a node key without its secrets. The view may precede that.
+    pub fn has_lost_secrets(&self) -> bool {
+        let earlier_count =
+            kupari_types::MAX_WRAPPED_SECRET_COUNT.min(self.gate.key_version() as usize);
+        self.secrets.len() <= earlier_count
+            || self.membership.registry.has_lost_secrets(self.member)
+    }
+
     pub fn chain_version(&self) -> u64 {
         self.working.chain_version()
     }

@@ -71,8 +71,10 @@ impl LoadSimulation {
             }
         } else {
             let keys = create_applicant_keys(&terms.member.name);
-            let transaction =
-                Transaction::ConfirmApplication(terms.clone().sign(&membership, &keys).into());
+            let transaction = Transaction::create_confirmation(
+                terms.clone().sign(&membership, &keys),
+                view.governance.upgrade.active_version,
+            );
             let (issuer, keys) = (AccountId::ISSUER, get_ledger_keys());
             let signed =
                 SignedTransaction::sign(&membership, issuer, &*keys, view.height, transaction);

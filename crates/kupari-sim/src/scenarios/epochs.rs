@@ -36,8 +36,16 @@ impl Simulation {
             Some(_) => request.sign(&self.membership, &keys::get_owner_keys(account)),
             None => request.sign(&self.membership, RecordingSigner::new(account).as_ref()),
         };
-        let (transaction, reference_height) =
-            (Transaction::Owner(signed), self.ledger.view().height);
+        let key_proof = signed.request.find_node_keys().map(|keys| {
+            let signer = RecordingSigner::from_version(
+                account,
+                crate::crypto::get_key_version(&keys.signing_key),
+            );
+            kupari_types::KeyProof::new(&self.membership, account, keys, signer.as_ref())
+        });
+        let (version, reference_height) =
+            (self.ledger.view().governance.upgrade.active_version, self.ledger.view().height);
+        let transaction = Transaction::create_owner_request(signed, key_proof, version);
         let transaction = SignedTransaction { reference_height, transaction, authorization: None };
         self.ledger.server.submit_transaction(transaction).expect("the request is valid");
         Ok(())
@@ -61,10 +69,11 @@ impl Simulation {
             addresses: ["host:1", "host:2"].map(str::to_owned).into(),
         };
         let digest = terms.compute_digest(&self.membership);
-        let confirmation =
-            Transaction::ConfirmApplication(terms.sign(&self.membership, &keys).into());
+        let application = terms.sign(&self.membership, &keys);
         self.repeat_until("a confirmation", |simulation| {
-            simulation.submit_as_issuer(confirmation.clone());
+            let version = simulation.ledger.view().governance.upgrade.active_version;
+            simulation
+                .submit_as_issuer(Transaction::create_confirmation(application.clone(), version));
             simulation.ledger.view().governance.applications.contains_key(&digest)
         })?;
         Ok(Motion::Admit(digest))

@@ -300,6 +300,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// The call needs the credential of a key that the ledger knows.
+    pub const UNAUTHORIZED: &str = "unauthorized";
+    /// A transaction's signature is not by the current key of its sender or owner.
+    pub const INVALID_SIGNATURE: &str = "invalid_signature";
     /// The `code` for a transaction that must be signed again with a recent `reference_height`.
     pub const STALE_REFERENCE: &str = "stale_reference_height";
     /// The `code` for a node's block that the ledger lacks. The node must present its signed view.

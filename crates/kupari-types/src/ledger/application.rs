@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{PublicKey, Signature, Signer};
+use crate::crypto::{Endorsement, PublicKey, Signature, Signer};
 use crate::{Digest, Domain, GenesisError, MemberRecord, Membership};
 
 /// The most nodes of one member.
@@ -31,6 +31,10 @@ pub struct Application {
     pub terms: ApplicationTerms,
     /// The signature of [`ApplicationTerms::compute_digest`].
     pub signature: Signature,
+    /// The endorsement key's signature of the same digest, unless an earlier release has written the application.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsement: Option<Endorsement>,
 }
 
 /// Why an [`Application`] cannot be admitted.
@@ -41,7 +45,9 @@ pub enum ApplicationError {
     InvalidMember(#[from] GenesisError),
     #[error("the application's signature is not valid for its key and this network")]
     InvalidSignature,
-    #[error("the owner key is not a valid public key, or is a node key")]
+    #[error(
+        "the owner key is not a valid public key, or is a key of a node, the ledger or the issuer"
+    )]
     InvalidOwnerKey,
     #[error(
         "a member needs 1 to {MAX_ADDRESS_COUNT} addresses of at most {MAX_ADDRESS_BYTES} bytes"
@@ -73,12 +79,25 @@ impl ApplicationTerms {
 
     /// Signs the terms with the node key.
     pub fn sign(self, membership: &Membership, signer: &dyn Signer) -> Application {
-        Application { signature: signer.sign(&self.compute_digest(membership)), terms: self }
+        let digest = self.compute_digest(membership);
+        let (signature, endorsement) = (signer.sign(&digest), Some(signer.endorse(&digest)));
+        Application { terms: self, signature, endorsement }
+    }
+
+    /// Checks that the endorsement key has signed the terms, which costs one pairing check.
+    pub fn verify_endorsement(
+        &self,
+        membership: &Membership,
+        endorsement: &Endorsement,
+    ) -> Result<(), ApplicationError> {
+        let is_valid =
+            self.member.endorsement_key.verify(&self.compute_digest(membership), endorsement);
+        is_valid.then_some(()).ok_or(ApplicationError::InvalidSignature)
     }
 }
 
 impl Application {
-    /// Checks that the firm could join `membership`, which costs one pairing check.
+    /// Checks that the firm could join `membership`, which costs up to two pairing checks.
     pub fn verify(&self, membership: &Membership) -> Result<(), ApplicationError> {
         let ApplicationTerms { member, owner_key, addresses } = &self.terms;
         check_addresses(addresses)?;
@@ -90,6 +109,7 @@ impl Application {
         {
             return Err(ApplicationError::InvalidOwnerKey);
         }
+        self.endorsement.iter().try_for_each(|it| self.terms.verify_endorsement(membership, it))?;
         Ok(membership.validate_new_member(member)?)
     }
 }

@@ -138,6 +138,14 @@ impl OwnerRequest {
         Self { account, serial, expiry_height: height.saturating_add(window), action }
     }
 
+    /// Returns the new node keys, if the request has any.
+    pub fn find_node_keys(&self) -> Option<&NodeKeys> {
+        match &self.action {
+            OwnerAction::ChangeNodeKey { node_keys, .. } => node_keys.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Returns the message that the owner signs.
     pub fn compute_digest(&self, membership: &Membership) -> Digest {
         Digest::compute(Domain::OwnerRequest, &(membership.config.network_id(), self))

@@ -18,6 +18,7 @@ use kupari_types::crypto::{PublicKey, Signature};
 use kupari_types::{Currency, Digest, Genesis, MemberRecord, Parameters};
 
 use self::summary::{create_json_summary, format_summary};
+use crate::public_key::parse_public_key;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -109,10 +110,6 @@ pub fn run(args: Args) -> Result<()> {
         Args::Assemble(args) => assemble_genesis(*args),
         Args::Confirm(args) => confirm::run(args),
     }
-}
-
-fn parse_public_key(text: &str) -> Result<PublicKey> {
-    FromHex::from_hex(text).map(PublicKey).context("expected 64 hexadecimal digits")
 }
 
 fn parse_network_id(text: &str) -> Result<Digest> {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{ReceiptDocument, ReceiptSettlement};
 use kupari_client::time::format_timestamp;
-use kupari_files::{read_roster_file, read_text};
+use kupari_files::read_text;
 use kupari_types::CertificateVerifier;
 use serde_json::json;
 
@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Action::Verify { receipt_file, genesis, trust_former_members } => {
             let document = read_receipt(&receipt_file)?;
-            let membership = read_roster_file(&genesis, &load_membership(&genesis)?)?;
+            let membership = load_membership(&genesis)?;
             let verify_document = || -> Result<bool> {
                 let membership = document.extend_membership(&membership)?;
                 let receipt = document.decode_proof(&membership)?;

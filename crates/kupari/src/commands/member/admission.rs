@@ -11,8 +11,8 @@ use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::{AddressRecord, Application, ApplicationTerms, Motion, Transaction};
 use kupari_types::{Digest, Membership};
 
-use super::parse_public_key;
 use crate::ledger_session::{LedgerArgs, LedgerSession, load_membership};
+use crate::public_key::parse_signed_key;
 
 #[derive(clap::Args)]
 pub struct ApplyArgs {
@@ -25,8 +25,8 @@ pub struct ApplyArgs {
     /// The firm's node key.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    /// The public key of its owner key. The default is the node key.
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
+    /// Its owner key, as kupari keys generate prints it. The default is the node key.
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_signed_key)]
     owner_public_key: Option<PublicKey>,
     /// The peer address of each of its nodes, in replica order.
     #[arg(long = "address", value_name = "HOST:PORT", required = true)]
@@ -94,31 +94,48 @@ pub(super) async fn confirm_application(args: ConfirmArgs) -> Result<()> {
     let (membership, keys) =
         (load_membership(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
     let application: Application = read_json(&args.application)?;
-    application.verify(&membership)?;
+    // The roster may have this very firm, which makes the confirmation a repeat.
+    application.verify(&membership.to_genesis())?;
     println!("{}", describe_terms(&membership, &application.terms));
     ensure!(args.yes, "pass --yes if the firm has paid in that deposit and bond");
     let session = LedgerSession::for_key_holder(&args.ledger, membership, &keys)?;
-    let height = session
-        .execute_transaction(&Transaction::ConfirmApplication(Box::new(application)))
-        .await?;
-    println!("confirmed by block {height}; the members have one closing window to approve it");
+    let member = application.terms.member.clone();
+    let transaction =
+        Transaction::create_confirmation(application, session.get_active_version().await?);
+    let height = session.execute_transaction(&transaction).await?;
+    match session.get_membership().await?.roster().admitted().contains(&member) {
+        true => {
+            println!("{} is admitted already; this confirmation has added no funds", member.name)
+        }
+        false => println!(
+            "confirmed by block {height}; the members have one closing window to approve it"
+        ),
+    }
     Ok(())
 }
 
 pub(super) async fn join_network(args: JoinArgs) -> Result<()> {
     let (genesis, keys) =
         (load_membership(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
-    let session = LedgerSession::for_key_holder(&args.ledger, genesis.clone(), &keys)?;
-    let view = session.get_view().await.context("only an admitted firm can read the ledger")?;
-    let membership = genesis.with_roster(&view.governance.roster);
-    let mut firms = membership.registry.iter_firms();
-    let Some((account, record)) = firms.find(|(_, it)| it.signing_key == keys.get_public_key())
+    let session = LedgerSession::for_key_holder(&args.ledger, genesis, &keys)?;
+    let membership = session.get_membership().await?;
+    let (registry, key, key_file) =
+        (&membership.registry, keys.get_public_key(), args.key_file.display());
+    let mut firms = registry.iter_firms();
+    let Some((account, record)) =
+        firms.find(|&(id, _)| registry.iter_signing_keys(id).any(|it| *it == key))
     else {
-        bail!("the key in {} is not admitted yet", args.key_file.display());
+        bail!("the key in {key_file} is not admitted yet");
     };
-    let published = view.governance.addresses.get(&account).context("the member is a founder")?;
-    kupari_files::add_addresses(&args.address_book, &record.name, &published.addresses)?;
     let path = write_roster_file(&args.genesis, &membership)?;
+    ensure!(
+        registry.find_signing_key(account) == Some(&key),
+        "wrote {}, but the key in {key_file} is frozen; repeat this with the key of kupari member rotate-keys",
+        path.display()
+    );
+    if let Some(published) = session.get_view().await?.governance.addresses.get(&account) {
+        kupari_files::add_addresses(&args.address_book, &record.name, &published.addresses)?;
+    }
     println!(
         "{} is admitted; copy {} and the address book to its nodes, and start them",
         record.name,
@@ -157,8 +174,26 @@ pub(super) async fn publish_addresses(
     Ok(())
 }
 
+/// Returns the motions for the open applications with the names or digests in `texts`. Only a name needs a node key.
+pub(super) async fn find_admissions(
+    session: &LedgerSession<'_>,
+    texts: &[String],
+) -> Result<Vec<Motion>> {
+    let parse_digest =
+        |text| hex::FromHex::from_hex(text).map(|bytes| Motion::Admit(Digest(bytes)));
+    if let Ok(motions) = texts.iter().map(parse_digest).collect() {
+        return Ok(motions);
+    }
+    let view = session
+        .get_view()
+        .await
+        .context("cannot list the applications; pass their digests instead")?;
+    let open = view.governance.applications.iter().map(|(digest, (terms, _))| (digest, terms));
+    texts.iter().map(|text| find_admission(open.clone(), text)).collect()
+}
+
 /// Returns the motion for the open application whose name or digest is `text`.
-pub(super) fn find_admission<'a>(
+fn find_admission<'a>(
     applications: impl Iterator<Item = (&'a Digest, &'a ApplicationTerms)>,
     text: &str,
 ) -> Result<Motion> {
@@ -174,11 +209,12 @@ pub(super) fn find_admission<'a>(
 }
 
 pub(super) fn describe_terms(membership: &Membership, terms: &ApplicationTerms) -> String {
-    let ApplicationTerms { member, addresses, .. } = terms;
+    let ApplicationTerms { member, owner_key, addresses } = terms;
+    let owner_key = hex::encode(owner_key.unwrap_or(member.signing_key).0);
     let [deposit, bond] = [member.deposit_minor, member.bond_minor].map(format_decimal);
     let (currency, key) = (membership.config.currency(), hex::encode(member.signing_key.0));
     format!(
-        "application {} of {}: deposit {deposit} {currency}, bond {bond} {currency}, node key {key}, addresses {addresses:?}",
+        "application {} of {}: deposit {deposit} {currency}, bond {bond} {currency}, node key {key}, owner key {owner_key}, addresses {addresses:?}",
         terms.compute_digest(membership),
         member.name
     )

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kupari_files::{AddressBook, read_key_file, read_roster_file, write_roster_file};
+use kupari_files::{AddressBook, read_key_file, write_roster_file};
 use kupari_node::Setup;
 use kupari_node::http::{Scope, create_token};
+use kupari_node::roster::RosterSources;
 use toml_edit::{DocumentMut, value};
 
 use crate::commands::genesis::summary::format_summary;
@@ -43,9 +44,25 @@ pub struct Args {
 }
 
 pub(super) fn write_node_directories(args: Args) -> Result<()> {
-    let membership = read_roster_file(&args.genesis, &load_membership(&args.genesis)?)?;
+    let membership = load_membership(&args.genesis)?;
+    let keys = std::sync::Arc::new(read_key_file(&args.key_file)?);
+    let key = keys.get_public_key();
+    let has_key = |membership: &kupari_types::Membership| {
+        let registry = &membership.registry;
+        registry.accounts().any(|member| registry.find_signing_key(member) == Some(&key))
+    };
+    let (ledger_url, address_book_file) = (&args.ledger_url, &args.address_book);
+    let sources = RosterSources { ledger_url, address_book_file, member: None, keys: &keys };
+    let membership = match has_key(&membership) {
+        true => membership,
+        false => sources.fetch_membership(&membership, has_key).with_context(|| {
+            format!(
+                "no member has the key in {}, and no later roster is available",
+                args.key_file.display()
+            )
+        })?,
+    };
     let (genesis, registry) = (membership.config.genesis(), &membership.registry);
-    let key = read_key_file(&args.key_file)?.get_public_key();
     let mut firms = registry.iter_firms();
     let (member, record) = firms
         .find(|&(member, _)| registry.find_signing_key(member) == Some(&key))
