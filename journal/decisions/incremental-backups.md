@@ -17,5 +17,5 @@ whichever sibling wrote the base, and whether or not the member was rolled back 
 
 ## The cost
 
-An increment does not read its bases, so it misses corruption inside them. Reading them would make each backup as slow as the history is long.
-It does check their lengths and last checksums, and `verify` reads everything. The speed is not measured.
+At first an increment checked only the lengths and last checksums of its bases, so that it was not as slow as the history is long. That let it
+[succeed on a corrupt chain](../bugs/storage/incremental-backup-of-corrupt-chain.md). It now reads the chain and the node's history, and saves only writes and space. The speed is not measured.

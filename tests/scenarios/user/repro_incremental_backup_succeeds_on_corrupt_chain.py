@@ -1,5 +1,5 @@
-# open:
-# open: --node
+# fixed:
+# fixed: --node
 """`kupari backup --base` reports success although neither the backup nor the node has the member's whole history.
 
 A one-node firm takes a full backup. One byte of the backup's `history` is then corrupted. The next incremental backup

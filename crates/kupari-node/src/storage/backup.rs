@@ -95,8 +95,7 @@ pub fn create_backup(
     let summary = match base {
         Some(base) => {
             let base = (base.as_path(), read_base_end(base, identity)?);
-            let summary =
-                copy_increment(data_directory, &stored, base, staging.path(), cancellation)?;
+            let summary = copy_increment(data_directory, &stored, base, staging.path(), options)?;
             write_log(data_directory, &stored, identity, staging.path(), cancellation)
                 .map(|()| summary)?
         }
@@ -275,20 +274,23 @@ fn read_base_end(base: &Path, identity: Identity) -> Result<HistoryPosition, Sto
     Ok(get_history_position(&stored)?)
 }
 
-/// Writes the history of `stored` in `source` that `base` lacks to `destination`, checking its checksums.
+/// Writes the history of `stored` in `source` that `base` lacks to `destination`. Like a full backup, it
+/// checks every checksum of `source`, unless an incomplete backup is allowed: `base` may have what `source` has lost.
 fn copy_increment(
     source: &Path,
     stored: &StoredLog,
     base: (&Path, HistoryPosition),
     destination: &Path,
-    cancellation: &CancellationToken,
+    BackupOptions { allow_incomplete, cancellation, .. }: &BackupOptions,
 ) -> io::Result<BackupSummary> {
     let end = get_history_position(stored)?;
     let input = HistoryFile::open_read_only(&source.join(HISTORY_FILE), end)?;
-    let mut output = IncrementWriter::new(destination, base, (&input, end))?;
-    let summary = read_history(source, stored, output.get_start(), |encoded, next| {
+    let mut output = IncrementWriter::new(destination, base, (&input, end), cancellation)?;
+    let copy_start = output.get_start();
+    let read_start = if *allow_incomplete { copy_start } else { HistoryPosition::default() };
+    let summary = read_history(source, stored, read_start, |encoded, next| {
         check_cancellation(cancellation)?;
-        output.append_entry(encoded, next)
+        if next.offset > copy_start.offset { output.append_entry(encoded, next) } else { Ok(()) }
     })?;
     output.finish().map(|()| summary)
 }

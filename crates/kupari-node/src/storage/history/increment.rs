@@ -9,10 +9,12 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use kupari_protocol::history::HistoryPosition;
+use tokio_util::sync::CancellationToken;
 
 use super::HistoryFile;
 use super::archive::{Catalog, Segment, format_name_prefix};
 use super::file::write_frame;
+use crate::storage::backup::check_cancellation;
 use crate::storage::directory::{CATALOG_FILE, HISTORY_FILE};
 use crate::storage::file::{DataFile, describe_error};
 
@@ -28,11 +30,13 @@ pub(in crate::storage) struct IncrementWriter {
 
 impl IncrementWriter {
     /// Reuses the segments of the backup `base`, whose history ends at `base_end`, as far as they are a
-    /// prefix of `source` up to `end`. A member that was rolled back shares fewer, or none.
+    /// prefix of `source` up to `end`. A member that was rolled back shares fewer, or none. It reads
+    /// them whole, and reuses none from the first damaged one on.
     pub fn new(
         directory: &Path,
         (base, base_end): (&Path, HistoryPosition),
         (source, end): (&HistoryFile, HistoryPosition),
+        cancellation: &CancellationToken,
     ) -> io::Result<Self> {
         let base_file = HistoryFile::open_read_only(&base.join(HISTORY_FILE), base_end)?;
         let (mut catalog, mut start) = (Catalog::default(), HistoryPosition::default());
@@ -46,6 +50,12 @@ impl IncrementWriter {
             // The checksum is chained over all earlier entries.
             let segment_end = base_file.read_position(segment.end_offset)?;
             if segment_end.offset > end.offset || !source.has_checksum_at(segment_end)? {
+                break;
+            }
+            if let Err(error) = verify_entries(&base_file, start, segment_end, cancellation) {
+                check_cancellation(cancellation)?;
+                let path = segment.path.display();
+                tracing::warn!(%error, "{path} is damaged, so this backup copies the history from there again");
                 break;
             }
             let path = pathdiff::diff_paths(fs::canonicalize(&segment.path)?, &origin);
@@ -87,6 +97,20 @@ impl IncrementWriter {
         DataFile::open(&self.directory.join(HISTORY_FILE))?.sync()?;
         self.catalog.store(&self.directory.join(CATALOG_FILE))
     }
+}
+
+/// Checks the checksum of every entry of `file` from `start` to `end`.
+fn verify_entries(
+    file: &HistoryFile,
+    mut start: HistoryPosition,
+    end: HistoryPosition,
+    cancellation: &CancellationToken,
+) -> io::Result<()> {
+    while start != end {
+        check_cancellation(cancellation)?;
+        start = file.read(start, end)?.1;
+    }
+    Ok(())
 }
 
 /// Returns the files that hold the history of the backup `directory`, which ends at `end`.

@@ -101,6 +101,47 @@ fn increment_shares_only_the_history_that_precedes_a_rollback() {
     assert!(fork.history.get_end().offset > model.history.get_end().offset);
 }
 
+fn corrupt_middle_byte(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let index = bytes.len() / 2;
+    bytes[index] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn increment_copies_the_history_again_from_a_damaged_backup_on() {
+    for damaged_index in 0..2 {
+        let (disk, backups) = (TestDisk::new(), TestDisk::new());
+        let chain = ["full", "increment", "output"].map(|it| backups.get_path().join(it));
+        let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), Model::new());
+        extend_history(&mut node, &mut model, 0);
+        let full_bytes = create_backup(disk.get_path(), IDENTITY, &chain[0]).unwrap().history_bytes;
+        extend_history(&mut node, &mut model, 1);
+        create_increment(disk.get_path(), &chain[0], &chain[1]).unwrap();
+        let files = list_history_files(&chain[damaged_index]);
+        corrupt_middle_byte(files.iter().max_by_key(|it| fs::metadata(it).unwrap().len()).unwrap());
+        let summary = create_increment(disk.get_path(), &chain[1], &chain[2]).unwrap();
+        let shared_bytes = [0, full_bytes][damaged_index];
+        assert_eq!(count_history_bytes(&chain[2]), summary.history_bytes - shared_bytes);
+        assert_restores(&chain[2], &model);
+    }
+}
+
+#[test]
+fn increment_of_a_damaged_node_fails_unless_an_incomplete_one_is_allowed() {
+    let (disk, backups) = (TestDisk::new(), TestDisk::new());
+    let [full, output] = ["full", "output"].map(|it| backups.get_path().join(it));
+    let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), Model::new());
+    extend_history(&mut node, &mut model, 0);
+    create_backup(disk.get_path(), IDENTITY, &full).unwrap();
+    corrupt_middle_byte(&disk.get_path().join("history"));
+    assert!(create_increment(disk.get_path(), &full, &output).is_err() && !output.exists());
+    let options = BackupOptions { base: Some(full), allow_incomplete: true, ..Default::default() };
+    storage::create_backup(disk.get_path(), IDENTITY, &NETWORK.membership, &output, &options)
+        .unwrap();
+    assert_restores(&output, &model);
+}
+
 #[test]
 fn unusable_base_is_refused_and_a_node_does_not_run_in_an_increment() {
     let (disk, backups) = (TestDisk::new(), TestDisk::new());
