@@ -1,4 +1,3 @@
-# open:
 """A firm that is admitted but not yet in the committee counts itself toward the quorum.
 
 The ledger stops before the firm's handover. Two of the four founders stop too, so no quorum of 3 exists.

@@ -90,8 +90,7 @@ impl Abstainer {
         let block_count = count_abstained_blocks(step).filter(|&count| count >= 2);
         let is_overdue = block_count >= Some(compute_grace_block_count(step));
         let is_absent = |payer: AccountId| payer.is_light() || !step.peers.is_connected(payer);
-        let is_in_committee = membership.committee.contains(step.member);
-        let other_count = step.peers.connected_count().saturating_sub(is_in_committee.into());
+        let other_count = step.peers.connected_peer_count();
         if block_count.is_none() || other_count < membership.committee.quorum_size() {
             self.is_handover_expected = false;
             return;

@@ -44,7 +44,7 @@ impl Leader {
             aggregator.delegation.prepare_turn(step, &ranking.topology);
         }
         let conditions = LocalConditions {
-            connected_peer_count: step.peers.connected_count() - 1,
+            connected_peer_count: step.peers.connected_peer_count(),
             is_overloaded: requests.is_overloaded(),
             is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms()),
             is_cpu_bound: self.aggregation.pacemaker.get_wave(step.now_ms()).is_some(),
