@@ -10,8 +10,8 @@ use crate::encoding::decode_bounded_list;
 use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
     AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
-    DetailsProof, Head, HeaderBody, PaymentList, Remittance, RemittanceProof, Roster, RowLeaf,
-    RowProof,
+    DetailsProof, Head, Header, HeaderBody, PaymentList, Remittance, RemittanceProof, Roster,
+    RowLeaf, RowProof,
 };
 
 /// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
@@ -97,6 +97,41 @@ impl PaymentProof {
         }
         let totals = batch.get_totals().map(|totals| batch.payments().select_totals(totals));
         Self::new(batch.payments(), totals.into_iter().flatten(), payee)
+    }
+
+    /// Returns whether `remittances` are those that `header` commits to for all of these payments to `payee`.
+    pub fn matches_remittances(
+        &self,
+        header: &Header,
+        payee: AccountId,
+        remittances: &RemittanceProof,
+    ) -> bool {
+        let has_whole_row = match self {
+            Self::Row(proof) => {
+                proof.leaf.row.payment_count as usize == remittances.payment_count()
+            }
+            Self::Legacy(_) => true,
+        };
+        has_whole_row && self.verify_remittances(header, payee, remittances)
+    }
+
+    fn verify_remittances(
+        &self,
+        header: &Header,
+        payee: AccountId,
+        remittances: &RemittanceProof,
+    ) -> bool {
+        match (self, remittances, &header.body) {
+            (Self::Row(row), RemittanceProof::Row(details), _) => {
+                details.verify(&row.leaf.row, row.path.leaf_index, header)
+            }
+            (
+                Self::Legacy(chunks),
+                RemittanceProof::Legacy(group),
+                HeaderBody::Payments { remittance_root, layout, .. },
+            ) => group.verify(*layout, payee, chunks, remittance_root),
+            _ => false,
+        }
     }
 }
 
@@ -283,24 +318,11 @@ impl Receipt {
 
     /// Returns whether `remittances` are the ones that the header commits to for all payments to the payee.
     pub fn matches_remittances(&self, remittances: &RemittanceProof) -> bool {
-        let has_whole_row =
-            |proof: &RowProof| proof.leaf.row.payment_count as usize == remittances.payment_count();
-        self.get_row().is_none_or(has_whole_row) && self.verify_remittances(remittances)
+        self.payments.matches_remittances(&self.certified.header, self.payee, remittances)
     }
 
     fn verify_remittances(&self, remittances: &RemittanceProof) -> bool {
-        let header = &self.certified.header;
-        match (&self.payments, remittances, &header.body) {
-            (PaymentProof::Row(row), RemittanceProof::Row(details), _) => {
-                details.verify(&row.leaf.row, row.path.leaf_index, header)
-            }
-            (
-                PaymentProof::Legacy(chunks),
-                RemittanceProof::Legacy(group),
-                HeaderBody::Payments { remittance_root, layout, .. },
-            ) => group.verify(*layout, self.payee, chunks, remittance_root),
-            _ => false,
-        }
+        self.payments.verify_remittances(&self.certified.header, self.payee, remittances)
     }
 
     /// Checks that every transfer is in a certified batch, with the remittance shown.

@@ -1,7 +1,6 @@
-# open:
 """No peer may exhaust a node's disk.
 
-Dishonest member 3 of 4 repeats this round 8 times. It has member 0 lock a batch of 8,192 payments to member 0, and sends
+Dishonest member 3 of 4 repeats this round 5 times. It has member 0 lock a batch of 8,192 payments to member 0, and sends
 it 13 MB of random bytes as that batch's remittances. Members 1 and 2 endorse a skip at the same index, which is no
 fraud. It then gives member 0 the certified skip as the entry of a `CutReply`. No payment of the batch is ever saved.
 The script measures the history files of each node of member 0, and the dishonest member's outflow and bond.
@@ -19,7 +18,7 @@ from peer_messages import *
 from support.prelude import IS_CONTROL, print_log, run_reproduction, submit_saved_payment, wait_until
 
 MEMBER_COUNT, DISHONEST, VICTIM, OTHERS = 4, 3, 0, [1, 2]
-PAYMENT_COUNT, DURATION_SECONDS, MAX_ROUND_COUNT, MAX_HISTORY_BYTES = 8_192, 25, 8, 50_000_000
+PAYMENT_COUNT, ROUND_COUNT, MAX_HISTORY_BYTES = 8_192, 5, 50_000_000
 REMITTANCE_BYTES = 1_000 if IS_CONTROL else 13_000_000
 
 
@@ -59,16 +58,15 @@ def run_round(cluster, chain):
 def reproduce_fault():
     with RawCluster(MEMBER_COUNT, ["--block-interval", "1s"]) as cluster:
         submit_saved_payment(cluster.members[0][0], "before", "member-1", 1)
-        chain, round_count, start = DishonestChain(cluster), 0, time.monotonic()
+        chain, start = DishonestChain(cluster), time.monotonic()
         chain.open_chain()
-        while time.monotonic() < start + DURATION_SECONDS and round_count < MAX_ROUND_COUNT:
+        for _ in range(ROUND_COUNT):
             run_round(cluster, chain)
-            round_count += 1
         seconds = time.monotonic() - start
         submit_saved_payment(cluster.members[0][0], "after", "member-1", 1)
         time.sleep(2)
         sizes = {node.name: os.path.getsize(f"{node.data_directory}/history") for node in cluster.members[VICTIM]}
-        print_log(f"{round_count} rounds in {seconds:.0f} s; history bytes by node:", sizes)
+        print_log(f"{ROUND_COUNT} rounds in {seconds:.0f} s; history bytes by node:", sizes)
         print_log("dishonest account:", cluster.get_account(DISHONEST))
         events = cluster.members[VICTIM][0].read_feed() or []
         print_log("payments received:", sum(event["type"].startswith("payment.received") for event in events))

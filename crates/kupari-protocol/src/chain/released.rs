@@ -134,14 +134,23 @@ pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
 }
 
 /// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
+///
+/// The history is permanent, so it takes only valid remittances, and only of locks whose amounts the entry has paid.
+/// Any other lock is not below the entry: it either stays locked with its remittances, or is void.
 fn keep_stored_remittances(step: &mut Step, entries: &[CutEntry]) {
     for entry in entries {
         let (locks, mut has_receipt) =
             (step.state().get_locked_chain(entry.payer()).batches.clone(), false);
+        let total = step.state().cut().get_totals(entry.payer()).get(step.member);
+        let mut paid_amount = entry.totals.get(step.member).saturating_sub(total);
         for lock in &locks {
+            let mut amounts = lock.payments().iter_payee(step.member).map(|row| row.amount);
+            let Some(rest) = amounts.try_fold(paid_amount, u64::checked_sub) else { break };
+            paid_amount = rest;
             let key = (lock.header().payer, lock.header().index);
             if let Some(proof) = step.state().stored_remittances().get(&key)
                 && let Some(payments) = create_payment_proof(step, lock)
+                && payments.matches_remittances(lock.header(), step.member, proof)
             {
                 let (header, remittances) = (lock.header().clone(), proof.clone());
                 let receipt = Box::new(UncertifiedReceipt { header, payments, remittances });

@@ -30,6 +30,9 @@ use crate::step::Step;
 /// How many batches beyond its head a payer's remittances are kept for.
 const INDEX_WINDOW: u64 = 32;
 const MAX_MEMORY_BYTES: usize = 32 << 20;
+/// While a payer's charge exceeds this, its remittances are dropped on arrival. The charge halves in a minute, so this
+/// bounds the hashing and the log writes for remittances that never prove genuine to 1.5 MiB per second.
+const MAX_UNVERIFIED_BYTES: u64 = 128 << 20;
 const LIFETIME_MS: u64 = 20_000;
 /// For each payer. It bounds what 99 Byzantine payers add to the state to 6 MiB.
 const MAX_STORED_BYTES: usize = 64 << 10;
@@ -52,6 +55,8 @@ struct Entry {
     query_delay_ms: u64,
     received_ms: u64,
     encoded_bytes: usize,
+    /// Whether `proof` is the one that was last stored for its index.
+    is_stored: bool,
 }
 
 /// What became of a proof whose index the cut has reached.
@@ -106,6 +111,7 @@ impl EarlyRemittances {
         let memory_bytes = estimate_memory_bytes(&proof);
         if index > step.state().cut().get_index(payer) + INDEX_WINDOW
             || proof.payment_count() > MAX_BATCH_PAYMENTS
+            || self.unverified_bytes.get_units(now_ms, payer) > MAX_UNVERIFIED_BYTES
         {
             return u64::MAX;
         }
@@ -116,6 +122,7 @@ impl EarlyRemittances {
             (fetch_ms.saturating_sub(now_ms) / QUERY_DELAY_DIVISOR).max(MIN_POLL_DELAY_MS);
         let query_ms = now_ms + query_delay_ms;
         let entry = Entry {
+            is_stored: step.state().stored_remittances().get(&key) == Some(&proof),
             proof,
             memory_bytes,
             fetch_ms,
@@ -176,11 +183,12 @@ impl EarlyRemittances {
             let (state, mut has_unstored) = (step.state(), false);
             let first_key = (payer, state.cut().get_index(payer) + 1);
             self.stored_bytes.extract_if((payer, 0)..first_key, |_, _| true).for_each(drop);
-            for (&key, entry) in self.entries.range(first_key..=(payer, u64::MAX)) {
-                if step.state().stored_remittances().get(&key) == Some(&entry.proof) {
+            for (&key, entry) in self.entries.range_mut(first_key..=(payer, u64::MAX)) {
+                if entry.is_stored && step.state().stored_remittances().contains_key(&key) {
                     continue;
                 }
                 if entry.can_store_proof(step, key, &self.stored_bytes) {
+                    entry.is_stored = true;
                     self.stored_bytes.insert(key, entry.encoded_bytes);
                     step.record_lazily(ChainRecord::StoreRemittancesAt(key, entry.proof.clone()));
                 } else {
@@ -354,6 +362,25 @@ mod tests {
         let entries = Vec::from_iter(cut.get_entry(large_payer));
         step.record(ChainRecord::Advance { entries, batches: Vec::new() });
         assert_eq!(list_stored_payers(&mut step), [small_payer]);
+    }
+
+    #[test]
+    fn replacing_remittances_writes_a_bounded_amount_to_the_log() {
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        let (mut early, proofs) = (EarlyRemittances::new(&step), [1_000, 1_001].map(create_proof));
+        let mut is_stored = |step: &mut Step, payer: u32, proof: &RemittanceProof| {
+            let key = (AccountId(payer), 1);
+            early.insert_proof(step, key, proof.clone(), u64::MAX);
+            early.store_proofs(step);
+            step.state().stored_remittances().get(&key) == Some(proof)
+        };
+        let max_count = MAX_UNVERIFIED_BYTES as usize / estimate_memory_bytes(&proofs[0]) + 1;
+        let attempts = proofs.iter().cycle().take(2 * max_count);
+        let stored_count = attempts.take_while(|proof| is_stored(&mut step, 1, proof)).count();
+        assert!((max_count - 2..=max_count).contains(&stored_count), "{stored_count}");
+        assert!(is_stored(&mut step, 2, &proofs[0]));
+        step.now.monotonic_ms += 120_000;
+        assert!(is_stored(&mut step, 1, &proofs[stored_count % 2]));
     }
 
     #[test]
