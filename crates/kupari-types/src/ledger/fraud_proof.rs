@@ -37,6 +37,11 @@ pub enum FraudProofError {
     InvalidHead(#[from] CutError),
 }
 
+fn are_comparable(left: &Head, right: &Head) -> bool {
+    let get_chain = |head: &Head| (head.header().payer, head.header().generation());
+    get_chain(left) == get_chain(right) && !left.is_from_ledger() && !right.is_from_ledger()
+}
+
 impl FraudProof {
     /// Decodes a proof in a member's own log or snapshot. Releases of format version 8 could store one that is not
     /// [well-formed](Self::is_well_formed), which the caller must drop.
@@ -65,6 +70,12 @@ impl FraudProof {
         membership: &Membership,
         verifier: &mut CertificateVerifier,
     ) -> Result<(), FraudProofError> {
+        // Comparing totals expands them, so their heads are checked first.
+        if let Self::ShrunkTotals(entries) = self
+            && are_comparable(&entries[0].head, &entries[1].head)
+        {
+            entries.iter().try_for_each(|entry| entry.verify(membership, verifier))?;
+        }
         if !self.has_conflict() {
             return Err(FraudProofError::NoConflict);
         }
@@ -73,9 +84,7 @@ impl FraudProof {
                 let is_signed = headers.iter().all(|header| header.verify(membership));
                 is_signed.then_some(()).ok_or(FraudProofError::InvalidSignature)
             }
-            Self::ShrunkTotals(entries) => {
-                entries.iter().try_for_each(|entry| Ok(entry.verify(membership, verifier)?))
-            }
+            Self::ShrunkTotals(_) => Ok(()),
             Self::ConflictingCertificates(heads) => heads.iter().try_for_each(|head| {
                 let result = verifier.verify_head(head);
                 result.map_err(|error| CutError::InvalidHead(head.header().payer, error).into())
@@ -88,10 +97,6 @@ impl FraudProof {
     /// A seal may drop certified skips and execute a payment at their index. So only the
     /// certificates of quorums are compared, and only within one generation.
     pub fn has_conflict(&self) -> bool {
-        let are_comparable = |left: &Head, right: &Head| {
-            let get_chain = |head: &Head| (head.header().payer, head.header().generation());
-            get_chain(left) == get_chain(right) && !left.is_from_ledger() && !right.is_from_ledger()
-        };
         let has_shrunk = |earlier: &CutEntry, later: &CutEntry| {
             earlier.head.header().index < later.head.header().index
                 && !later.totals.is_at_least(&earlier.totals)

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::encoded::EncodedTotals;
 use super::trie::TotalsTrie;
 use crate::PaymentList;
 
@@ -17,6 +18,7 @@ const ELEMENT_WEIGHT: usize = 16;
 pub(super) enum LazyTrie {
     Evaluated(TotalsTrie),
     Deferred(Arc<Increments>),
+    Encoded(Arc<EncodedTotals>),
 }
 
 #[derive(Debug)]
@@ -53,6 +55,7 @@ impl LazyTrie {
         match self {
             Self::Evaluated(trie) => trie,
             Self::Deferred(last) => last.result.get_or_init(|| last.compute_result()),
+            Self::Encoded(encoded) => encoded.evaluate(),
         }
     }
 }
