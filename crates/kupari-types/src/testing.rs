@@ -1,5 +1,6 @@
 //! Networks with known keys and mutation fuzzing, for tests.
 
+mod generator;
 #[cfg(feature = "test-keys")]
 mod network;
 
@@ -7,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
+pub use self::generator::iter_generated_values;
 #[cfg(feature = "test-keys")]
 pub use self::network::TestNetwork;
 use crate::encoding::{decode, encode};

@@ -1,4 +1,3 @@
-# open:
 """No request may abort the ledger, on which settling and challenging depend.
 
 A caller without any key or credential posts about 500 bytes to `/v1/view/confirm`, which is a public route. The body is an

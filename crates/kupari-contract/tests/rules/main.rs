@@ -6,6 +6,7 @@ mod checkpoints;
 mod closing;
 mod fixture;
 mod fraud;
+mod generated;
 mod handovers;
 mod inclusion;
 mod light;

@@ -10,9 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_protocol::message::{AggregationMessage, Objection};
 use kupari_protocol::{PeerMessage, SiblingMessage};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::testing::fuzz_decoder;
+use kupari_types::testing::{fuzz_decoder, iter_generated_values};
 use kupari_types::{AccountId, Digest};
 
+use super::{BYZANTINE, create_config, start_network};
 use crate::Config;
 use crate::report::{Outcome, Violation};
 use crate::simulation::Simulation;
@@ -76,6 +77,27 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
     peer_corpus.fuzz_samples::<PeerMessage>();
     sibling_corpus.fuzz_samples::<SiblingMessage>();
     Ok(())
+}
+
+#[test]
+fn generated_messages_of_a_dishonest_member_stop_no_honest_one() -> Outcome {
+    let mut config = create_config(4, 1);
+    // Otherwise the first invalid message would keep all others from their handlers.
+    config.tuning.ban_ms = 0;
+    let mut simulation = start_network(config)?;
+    simulation.certify_publicly(&[])?;
+    let (honest_members, mut tags) =
+        (Vec::from_iter(simulation.iter_honest_members()), BTreeSet::new());
+    for tag in 0..=u8::MAX {
+        for (message, _) in iter_generated_values::<PeerMessage>(&[tag], 30) {
+            assert_eq!(decode::<PeerMessage>(&encode(&message)).unwrap(), message);
+            simulation.send_as_member(BYZANTINE, &honest_members, message);
+            simulation.run_for(10)?;
+            tags.insert(tag);
+        }
+    }
+    assert!(tags.len() > 40, "only the tags {tags:?} were generated");
+    simulation.finish()
 }
 
 /// Without the limit, a 16 MiB refusal would decode to more than 500 MiB.

@@ -2,12 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{FraudProof, LedgerView, Transaction};
+use kupari_types::ledger::{
+    FraudProof, LedgerView, LightAccounts, SignedView, Transaction, UpdateQuery,
+};
 use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing;
 use kupari_types::{
-    Batch, CompactBatch, CutEntry, MAX_MEMBER_COUNT, MemberSet, PaymentList, PaymentProof, Receipt,
-    Totals,
+    Batch, CompactBatch, CutEntry, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, MemberSet,
+    PaymentList, PaymentProof, Receipt, Totals,
 };
 
 use crate::fixture::{
@@ -71,6 +73,41 @@ fn fuzz_ledger_types() {
         drop,
     );
     fuzz_decoder(&LedgerView::from_genesis(&network.membership), drop);
+}
+
+/// Asserts that generated values of `T` survive encoding and decoding, and passes them to `check`.
+fn fuzz_generated_values<T: BorshSerialize + BorshDeserialize>(mut check: impl FnMut(T)) {
+    let check_value = |(value, bytes): (T, Vec<u8>)| {
+        assert_eq!(decode::<T>(&encode(&value)).map(|it| encode(&it)).unwrap(), encode(&value));
+        assert!(decode::<T>(&bytes).is_ok());
+        check(value)
+    };
+    let value_count = testing::iter_generated_values(&[], 3).map(check_value).count();
+    assert!(value_count > 100, "only {value_count} values were generated");
+}
+
+#[test]
+fn fuzz_generated_views() {
+    let network = create_network();
+    let earlier = LedgerView::from_genesis(&network.membership);
+    fuzz_generated_values(|view: SignedView| {
+        let signed = view.expand(Some(&earlier));
+        assert!(signed.and_then(|it| it.verify(&network.membership)).is_none());
+    });
+    fuzz_generated_values(|accounts: LightAccounts| {
+        assert!(accounts.count() <= MAX_LIGHT_ACCOUNT_COUNT);
+    });
+    fuzz_generated_values::<UpdateQuery>(drop);
+}
+
+#[test]
+fn fuzz_generated_receipts_and_proofs() {
+    let network = create_network();
+    let mut verifier = create_verifier(&network);
+    fuzz_generated_values(|receipt: Receipt| assert!(receipt.verify(&mut verifier).is_err()));
+    fuzz_generated_values(|proof: FraudProof| {
+        assert!(proof.verify(&network.membership, &mut verifier).is_err());
+    });
 }
 
 #[test]
