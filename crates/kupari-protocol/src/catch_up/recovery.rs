@@ -283,10 +283,7 @@ mod tests {
             let (network, payer) = (TestNetwork::new(4, 0), AccountId(3));
             let mut step = Step::from_test_network(&network);
             let chain = &mut Chain::from_test_step(&step);
-            let failure_backup = &mut FailureBackup::new(
-                &step.membership,
-                step.state().get_failure_log(step.member),
-            );
+            let failure_backup = &mut FailureBackup::new(&step);
             let (mut recovery, mut cut) =
                 (LockRecovery::new(&mut step), Cut::new(&network.membership));
             for index in reported_indexes {
@@ -309,10 +306,7 @@ mod tests {
             let (network, payer) = (TestNetwork::new(4, 100), AccountId(3));
             let mut step = Step::from_test_network(&network);
             let chain = &mut Chain::from_test_step(&step);
-            let failure_backup = &mut FailureBackup::new(
-                &step.membership,
-                step.state().get_failure_log(step.member),
-            );
+            let failure_backup = &mut FailureBackup::new(&step);
             step.begin_test_recovery();
             let (mut recovery, mut cut) =
                 (LockRecovery::new(&mut step), Cut::new(&network.membership));
@@ -353,8 +347,7 @@ mod tests {
         let network = TestNetwork::new(4, 100);
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
-        let failure_backup =
-            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let failure_backup = &mut FailureBackup::new(&step);
         let (mut cut, member) = (Cut::new(&network.membership), step.member);
         recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
         assert!(step.state().is_rollback_reported());
@@ -386,8 +379,7 @@ mod tests {
         let network = TestNetwork::new(4, 100);
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
-        let failure_backup =
-            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let failure_backup = &mut FailureBackup::new(&step);
         let (mut cut, member) = (Cut::new(&network.membership), step.member);
         recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
         for (payer, is_repeatable) in [(REPORTER, true), (AccountId(2), false)] {
@@ -404,8 +396,7 @@ mod tests {
         let network = TestNetwork::new(4, 0);
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
-        let failure_backup =
-            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let failure_backup = &mut FailureBackup::new(&step);
         let (mut recovery, member) = (LockRecovery::new(&mut step), step.member);
         let mut cut = Cut::new(&network.membership);
         let applied_lock = network.pay(&mut cut, member, &[]);

@@ -44,8 +44,7 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
         let network = TestNetwork::new(4, 100);
         let (mut step, mut builder) = (create_step(&network), BatchBuilder::default());
         let chain = &mut Chain::from_test_step(&step);
-        let failure_backup =
-            &mut FailureBackup::new(&step.membership, step.state().get_failure_log(step.member));
+        let failure_backup = &mut FailureBackup::new(&step);
         assert!(builder.build_batch(&mut step, &NamedBlocks::default(), &[]));
         let pending = step.state().outbox().pending().first().unwrap();
         let signed = pending.header.clone().sign(&network.membership, network.keys[0].as_ref());

@@ -18,7 +18,7 @@ fn create_step(network: &TestNetwork) -> Step {
 }
 
 fn create_backup(step: &Step) -> FailureBackup {
-    FailureBackup::new(&step.membership, step.state().get_failure_log(step.member))
+    FailureBackup::new(step)
 }
 
 /// Returns what `step` sends if its committed state is `committed`.
@@ -64,6 +64,26 @@ fn cancellation_goes_to_every_member_and_needs_a_quorum() {
     .unwrap();
     for backup_replica in (1..).map(AccountId).take(network.membership.committee.quorum_size() - 1)
     {
+        assert!(!failure_backup.is_replicated(end.count));
+        handle_ack(&mut step, failure_backup, backup_replica, end, None).unwrap();
+    }
+    assert!(failure_backup.is_replicated(end.count));
+}
+
+#[test]
+fn owner_outside_a_committee_does_not_count_toward_its_quorum() {
+    let network = TestNetwork::new(5, 0);
+    let mut step = create_step(&network);
+    let mut roster = kupari_types::Roster::default();
+    roster.start_handover(Committee::new(&(1..5).map(AccountId).collect(), 1).unwrap());
+    roster.finish_handover();
+    step.membership = network.membership.with_roster(&roster.into());
+    let failure_backup = &mut create_backup(&step);
+    let end = cancel_ids(&mut step, 1).end;
+    let committed = step.state().clone();
+    failure_backup.request_replication(end.count);
+    collect_messages(&mut step, failure_backup, &committed);
+    for backup_replica in (1..=3).map(AccountId) {
         assert!(!failure_backup.is_replicated(end.count));
         handle_ack(&mut step, failure_backup, backup_replica, end, None).unwrap();
     }
