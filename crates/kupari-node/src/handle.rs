@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use kupari_protocol::NodeStatus;
 use kupari_protocol::api::{Request, RequestError, Response};
@@ -63,6 +64,8 @@ pub struct NodeHandle {
     status: watch::Receiver<LocalStatus>,
     reports: watch::Receiver<Option<Arc<Reports>>>,
     pub(crate) metrics: CoreMetrics,
+    /// How often a response has had an account that `membership` lacked.
+    pub(crate) unknown_account_count: Arc<AtomicU64>,
 }
 
 /// The core's end of a [`NodeHandle`].
@@ -117,7 +120,17 @@ impl NodeHandle {
             metrics: metrics.clone(),
         };
         (
-            Self { membership, member, replica, calls, abandonment, status, reports, metrics },
+            Self {
+                membership,
+                member,
+                replica,
+                calls,
+                abandonment,
+                status,
+                reports,
+                metrics,
+                unknown_account_count: Arc::default(),
+            },
             backend,
         )
     }

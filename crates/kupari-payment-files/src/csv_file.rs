@@ -59,13 +59,13 @@ pub fn read_rows(
             .with_context(|| format!("line {}", title.line))?;
     }
 
-    let date_parser = &DateParser::new(profile.date_format.as_deref(), now.date())?;
+    let mut payment_date_parser = DateParser::new(profile.date_format.as_deref(), now.date())?;
+    let date_parser = &payment_date_parser.with_common_formats();
     let columns = Classifier { profile, validator, date_parser, now }
         .classify_columns(&header, &records, MAX_COLUMN_COUNT)
         .with_context(describe_header)?;
     check_declared_columns(profile, &columns).with_context(describe_header)?;
     let fields = &index_fields(&columns)?;
-    let mut payment_date_parser = date_parser.clone();
     let title_texts = Vec::from_iter(titles.iter().map(format_title));
     let draft = ProfileDraft {
         base: profile.clone(),
@@ -80,7 +80,7 @@ pub fn read_rows(
             &title_texts,
             profile,
             validator,
-            &date_parser.with_common_formats(),
+            &date_parser.without_serial_format(),
             now,
         ),
     };

@@ -110,16 +110,23 @@ impl DateParser {
         Ok(Self { declared_format, common_formats, today })
     }
 
-    /// Returns a parser for titles, which also reads dates that lack the columns' format.
+    /// Returns a parser that also reads dates which lack the declared format, so that no check misses them.
     pub fn with_common_formats(&self) -> Self {
+        Self { common_formats: COMMON_FORMATS.into(), ..self.clone() }
+    }
+
+    /// Returns a parser for which a number is no date.
+    pub fn without_serial_format(&self) -> Self {
         let declared_format = self.declared_format.clone().filter(|format| format != SERIAL_FORMAT);
-        Self { declared_format, common_formats: COMMON_FORMATS.into(), today: self.today }
+        Self { declared_format, ..self.clone() }
     }
 
     /// Keeps only the formats that parse `text`, if any does: `12/28/2026` shows what `1/5/2027` means.
     pub fn restrict_formats(&mut self, text: &str) {
         let is_match = |format: &&str| parse_date(text, format).is_some();
-        if parse_iso_date(text).is_none() && self.common_formats.iter().any(is_match) {
+        // A mistyped `31.04.27` must not make every date of its column start with the year.
+        let is_evidence = |format: &&str| is_match(format) && !format.starts_with("%y");
+        if parse_iso_date(text).is_none() && self.common_formats.iter().any(is_evidence) {
             self.common_formats.retain(is_match);
         }
     }
@@ -136,9 +143,16 @@ impl DateParser {
     }
 
     /// Returns the date on which to pay, unless `text` has none or may mean another day. Only if every
-    /// reading is past, so that all pay at once, does an implausible one not count.
+    /// reading is past, so that all pay at once, does an implausible one not count. A two-digit year
+    /// comes first only in a declared format.
     pub fn find_payment_date(&self, text: &str) -> Option<ParsedDate> {
         let [date] = self.list_interpretations(text)[..] else { return None };
+        let mut short_year_formats = self.common_formats.iter().filter(|it| it.starts_with("%y"));
+        let mut other_formats = self.common_formats.iter().filter(|it| !it.starts_with("%y"));
+        let is_match = |format: &&str| parse_date(text, format) == Some(date);
+        if short_year_formats.any(is_match) && !other_formats.any(is_match) {
+            return None;
+        }
         let is_past = |date: ParsedDate| date.time.date() <= self.today;
         let mut readings = self.list_readings(text).into_iter();
         readings.all(|(other, _)| other == date || is_past(other) && is_past(date)).then_some(date)

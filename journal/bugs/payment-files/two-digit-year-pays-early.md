@@ -10,4 +10,6 @@
 
 **Cost.** `15.03.27` also reads as 27 March 2015, so a file with future two-digit years usually needs `date_format`. Three earlier cases expected the guess, and were changed.
 
+**What failed.** A day that does not exist, such as `31.04.27`, then read only with the year first, and switched its column to that. That order now needs `date_format`. A declared format also hid other columns' dates in other formats from the checks.
+
 **Tests.** `two_digit_years` in `regressions.toml`, and the scenario `files/two_digit_year_pays_instalments_early`.

@@ -24,7 +24,7 @@ use super::extract::{Query, WaitMs, check_limit};
 use super::revocation::run_until_revoked;
 use super::slots::try_acquire_lease;
 use super::threads::ThreadPermit;
-use super::views::{convert_event, format_cursor, parse_cursor};
+use super::views::{convert_event, format_cursor, parse_cursor, require_known_accounts};
 use super::{Api, ApiState};
 
 /// The event requests that one node may have open in the core. It is far below the core's own
@@ -202,7 +202,7 @@ async fn open_stream(
     // The first page precedes the response's headers, so a bad cursor gets an error status.
     let first_page = fetch_page(&api, after, STREAM_PAGE_LIMIT, 0).await?;
     let mut subscription = Subscription { api, caller, cursor: None, _reservation: reservation };
-    let first_frames = subscription.create_frames(first_page);
+    let first_frames = subscription.create_frames(first_page).await?;
     // The stream is pulled, so a client that reads nothing holds one page and causes no work.
     let later_frames = stream::unfold(subscription, Subscription::fetch_frames);
     Ok(stream::iter([first_frames]).chain(later_frames).flat_map(stream::iter))
@@ -222,14 +222,24 @@ impl Subscription {
         let page = fetch_page(&self.api, after, STREAM_PAGE_LIMIT, STREAM_WAIT_MS);
         let page = run_until_revoked(page, || self.caller.reauthenticate(&self.api.tokens)).await;
         let frames = match page.flatten() {
-            Ok(page) => self.create_frames(page),
-            Err(ApiError(problem)) => vec![create_frame("error", &problem)],
+            Ok(page) => self.create_frames(page).await,
+            Err(error) => Err(error),
         };
+        let frames =
+            frames.unwrap_or_else(|ApiError(problem)| vec![create_frame("error", &problem)]);
         Some((frames, self))
     }
 
-    fn create_frames(&mut self, page: Page) -> Vec<sse::Event> {
-        self.cursor = Some(page.next_cursor);
+    /// Ends the stream if it fails.
+    async fn create_frames(&mut self, page: Page) -> Result<Vec<sse::Event>, ApiError> {
+        let next_cursor = page.next_cursor;
+        let frames =
+            require_known_accounts(&self.api.node, async { self.convert_page(page) }).await?;
+        self.cursor = Some(next_cursor);
+        Ok(frames)
+    }
+
+    fn convert_page(&self, page: Page) -> Vec<sse::Event> {
         if page.events.is_empty() {
             // A frame without data is not dispatched. It keeps the connection alive, and gives a
             // client that started at `latest` a cursor to reconnect with.

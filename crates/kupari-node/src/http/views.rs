@@ -1,5 +1,7 @@
 //! Conversions from the core's values to their JSON form.
 
+use std::sync::atomic::Ordering;
+
 use kupari_client::api::{
     self as json, EventData, PaymentKey, RefusalReason, RemittanceDetails, WithTotal,
 };
@@ -17,7 +19,25 @@ use crate::handle::NodeHandle;
 use crate::reports::{convert_waiting_on, summarize_statement};
 
 pub(super) fn get_name(node: &NodeHandle, member: AccountId) -> String {
-    node.membership().registry.get_name(member).to_owned()
+    let registry = &node.membership().registry;
+    if !member.is_light() && member.index() >= registry.payee_count() {
+        node.unknown_account_count.fetch_add(1, Ordering::Relaxed);
+    }
+    registry.get_name(member).to_owned()
+}
+
+/// Fails if [`get_name`] has met an unknown account while `conversion` ran, on any thread. Before format version 9,
+/// a follower may learn of an admission later than its leader does.
+pub(super) async fn require_known_accounts<T>(
+    node: &NodeHandle,
+    conversion: impl Future<Output = T>,
+) -> Result<T, RequestError> {
+    let count_unknown = || node.unknown_account_count.load(Ordering::Relaxed);
+    let earlier_count = count_unknown();
+    let result = conversion.await;
+    (count_unknown() == earlier_count)
+        .then_some(result)
+        .ok_or_else(|| RequestError::NotReady("the list of members".to_owned()))
 }
 
 /// Returns the account or the payee of withdrawals with this `name`. A node that has yet to catch up may lack

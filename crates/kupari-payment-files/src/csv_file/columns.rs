@@ -194,7 +194,7 @@ impl Classifier<'_> {
                     || summary.is_net_amount && !self.is_net_amount(cell, tax, amount)
                     || !summary.is_unit
                         && currency.is_none_or(str::is_empty)
-                        && self.is_other_currency(cell);
+                        && VOCABULARY.is_other_currency(cell, self.validator.currency);
                 if !cell.is_empty() {
                     summary.has_blocking_value = summary.has_blocking_value
                         || summary.is_note && is_unclear_note(cell, self.date_parser, self.now);
@@ -222,13 +222,6 @@ impl Classifier<'_> {
         let [net, tax, amount] = [Some(cell), tax, amount]
             .map(|text| parse_amount(strip_currency(text?, self.validator.currency)).ok());
         amount.is_some() && net.and_then(|net| net.checked_add(tax.unwrap_or(0))) == amount
-    }
-
-    fn is_other_currency(&self, cell: &str) -> bool {
-        cell.len() == 3
-            && cell.bytes().all(|byte| byte.is_ascii_uppercase())
-            && cell != self.validator.currency.as_str()
-            && VOCABULARY.common_currencies.contains(&cell.to_ascii_lowercase())
     }
 
     fn add_value(&self, summary: &mut ValueSummary, cell: &str) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jiff::civil::Date;
 use kupari_client::months::has_month_stem;
 
-use super::vocabulary::{VOCABULARY, normalize_term};
+use super::vocabulary::{VOCABULARY, list_terms, normalize_term};
 use crate::dates::DateParser;
 
 /// A later four-digit number is not taken for a year.
@@ -39,7 +39,8 @@ pub fn has_unread_date(text: &str, parser: &DateParser, today: Date) -> bool {
                 .split_whitespace()
                 .next_back()
                 .is_some_and(is_range_separator)
-                || !parser.list_interpretations(&text[previous.start..range.end]).is_empty()
+                || VOCABULARY.is_export_label(&list_terms(&text[..previous.start]))
+                    && !parser.list_interpretations(&text[previous.start..range.end]).is_empty()
         });
         if may_be_later && !is_continuation && !scanner.has_harmless_label(index) {
             return true;

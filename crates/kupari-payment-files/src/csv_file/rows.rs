@@ -172,8 +172,9 @@ impl RowReader<'_> {
                 "the column {name:?} has {cell:?}, but the profile requires one of {values:?}; delete the row if it must not be paid"
             ),
             Rule::FreeText => ensure!(
-                !is_instruction(cell, self.date_parser, self.now),
-                "the column {name:?} has {cell:?}, which may forbid or delay the payment; delete the row if it must not \
+                !is_instruction(cell, self.date_parser, self.now)
+                    && !VOCABULARY.is_other_currency(cell, validator.currency),
+                "the column {name:?} has {cell:?}, which may forbid, delay or change the payment; delete the row if it must not \
                  be paid, or set the column to \"ignore\" in the profile"
             ),
             Rule::Payer => {

@@ -1,7 +1,7 @@
 //! The rows above the header that need the user's decision. A title never sets a field.
 
+use jiff::ZonedDateTime;
 use jiff::civil::Date;
-use jiff::{ToSpan, ZonedDateTime};
 use kupari_files::table::Record;
 
 use super::date_shapes::{has_unread_date, is_range_separator};
@@ -14,8 +14,6 @@ use crate::validate::Validator;
 const MAX_TITLE_BYTES: usize = 2_048;
 /// The length of a date such as `15 Mar 2027`, or a label such as `date of payment`.
 const MAX_PHRASE_WORD_COUNT: usize = 3;
-/// An ambiguous date with an interpretation at most this old is the file's own date.
-const MAX_FILE_AGE_DAYS: i8 = 6;
 
 /// Returns the non-empty fields of `title` as one text.
 pub fn format_title(title: &Record) -> String {
@@ -40,7 +38,8 @@ pub fn list_unclear_titles(
         // A title that is only a date's label applies to the next one.
         let label = titles[..index].last().filter(|label| {
             let term = list_terms(label).concat();
-            VOCABULARY.deadline_labels.contains(&term) || is_payment_date_label(&term)
+            VOCABULARY.deadline_labels.contains(&term)
+                || has_payment_date_label(&list_terms(label)) && !label.contains(char::is_numeric)
         });
         let title = &label.map_or(title.clone(), |label| format!("{label} {title}"));
         let (words, terms) = (split_words(title), list_terms(title));
@@ -119,10 +118,11 @@ fn parse_leading_date(words: &[&str], parser: &DateParser) -> Vec<ParsedDate> {
 
 /// Returns whether `words` have a future date that is neither a deadline nor the end of a period.
 fn has_future_date(words: &[&str], parser: &DateParser, now: &ZonedDateTime) -> bool {
-    let recent_days = now.date().saturating_sub(MAX_FILE_AGE_DAYS.days())..=now.date();
-    // As in `1.1.2027 23.12.28`.
+    let terms = list_terms(&words.join(" "));
+    // As in `Created 1.1.2027 23.12.28`.
     let is_time_of_day = |index: usize| {
-        index > 0
+        index > 1
+            && VOCABULARY.is_export_label(&list_terms(&words[..index - 1].join(" ")))
             && !parser
                 .list_interpretations(trim_word(&words[index - 1..=index].join(" ")))
                 .is_empty()
@@ -140,15 +140,16 @@ fn has_future_date(words: &[&str], parser: &DateParser, now: &ZonedDateTime) -> 
             };
             return !dates.iter().all(is_due);
         }
-        // One recent reading makes a date the file's own, unless the words before it say when to pay.
-        let is_own_date = || {
-            days.iter().any(|day| recent_days.contains(day))
-                && (label_suffixes.clone().any(|term| VOCABULARY.export_labels.contains(&term))
-                    || !label
-                        .last()
-                        .is_some_and(|term| VOCABULARY.date_prepositions.contains(term))
-                        && !has_payment_date_label(&list_terms(&words.join(" "))))
-        };
+        // The file's own date has a past reading after an export's label, or is today after a word like `Run`.
+        let is_own_date =
+            || match label_suffixes.clone().any(|term| VOCABULARY.export_labels.contains(&term)) {
+                true => days.first() <= Some(&now.date()),
+                false => {
+                    days.contains(&now.date())
+                        && label.last().is_none_or(|term| VOCABULARY.list_labels.contains(term))
+                        && !has_payment_date_label(&terms)
+                }
+            };
         days.last() > Some(&now.date())
             && !is_own_date()
             && !label_suffixes.any(|term| VOCABULARY.deadline_labels.contains(&term))

@@ -101,6 +101,8 @@ pub fn report_total_rows(records: Records, validator: &mut Validator) {
                 group.row_count
             );
             validator.add_suspect_line(row.line, row.id(), cause);
+        } else if row.id().contains(' ') && is_total_label(row.id(), row.payee()) {
+            validator.add_suspect_line(row.line, row.id(), "may be a total, by its id");
         } else {
             keys.into_iter().for_each(|key| open_groups.entry(key).or_default().add_row(row));
             continue;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::LazyLock;
 
+use kupari_client::api::Currency;
 use kupari_files::table::normalize_column_name;
 use kupari_types::text::decompose_text;
 use serde::Deserialize;
@@ -76,6 +77,7 @@ pub struct Vocabulary {
     pub deadline_labels: Terms,
     pub range_words: Terms,
     pub export_labels: Terms,
+    pub list_labels: Terms,
     pub payment_parts: Terms,
     pub date_fillers: Terms,
     pub date_prepositions: Terms,
@@ -116,6 +118,20 @@ impl Vocabulary {
             self.text_subjects[&Field::Invoice].contains(term.trim_end_matches(char::is_numeric))
         };
         terms.iter().skip_while(|term| !is_label(term)).any(|term| term.contains(char::is_numeric))
+    }
+
+    /// Returns whether `terms` end with a label such as `printed on`.
+    pub fn is_export_label(&self, terms: &[String]) -> bool {
+        (terms.len().saturating_sub(2)..terms.len())
+            .any(|start| self.export_labels.contains(&terms[start..].concat()))
+    }
+
+    /// Returns whether `cell` is the code of a common currency other than `currency`.
+    pub fn is_other_currency(&self, cell: &str, currency: Currency) -> bool {
+        cell.len() == 3
+            && cell.bytes().all(|byte| byte.is_ascii_uppercase())
+            && cell != currency.as_str()
+            && self.common_currencies.contains(&cell.to_ascii_lowercase())
     }
 
     /// Returns whether the column named `term` may name the payer or the payee.

@@ -1,12 +1,20 @@
 //! Tells replication how many nodes the member has published.
 
+use kupari_types::ledger::AddressRecord;
+
 use super::Node;
 use crate::history::HistoryStore;
 
 impl<H: HistoryStore> Node<H> {
-    /// Makes this node, before the first input, wait if the removed node of its pair wrote alone.
-    pub fn wait_for_removed_writer(&mut self) {
-        self.replica.wait_for_removed_writer();
+    /// Takes, before the first input, the member's `record` in a view that is not in the log, and whether the
+    /// node that a pair has removed is declared lost.
+    pub fn note_published_addresses(
+        &mut self,
+        record: Option<&AddressRecord>,
+        is_removed_node_lost: bool,
+    ) {
+        self.published_node_count = record.map(|record| (record.serial, record.addresses.len()));
+        self.is_removed_node_lost = is_removed_node_lost;
     }
 
     /// Runs before the leader releases anything. Without the ledger, only its working state has a recent view.
@@ -23,5 +31,9 @@ impl<H: HistoryStore> Node<H> {
         self.published_node_count = self.published_node_count.max(latest);
         let count = self.published_node_count.map(|(_, count)| count);
         self.replica.set_published_node_count(count, self.ledger_update.is_some());
+        // An admission's record has the serial 0.
+        if matches!(self.published_node_count, Some((1.., 1))) && !self.is_removed_node_lost {
+            self.replica.wait_for_removed_writer();
+        }
     }
 }

@@ -7,7 +7,7 @@ use super::election::get_ballot_owner;
 
 /// The owner in a record of a node with one address. That node has index 0, but its log may be that of
 /// either node of the former pair, so it must tell its own records from theirs.
-const SINGLE_ADDRESS_OWNER: ReplicaId = 3;
+pub(super) const SINGLE_ADDRESS_OWNER: ReplicaId = 3;
 
 impl Replica {
     /// Notes, before the first input, that this node's disk says that its last run wrote alone.

@@ -130,11 +130,13 @@ impl Replica {
         self.config.replicas.len() == 2
     }
 
-    /// Returns whether all other nodes are declared lost, or a pair's second address was removed
-    /// before this run.
+    /// Returns whether all other nodes are declared lost, or a pair's second address may have been
+    /// removed before this run.
     pub(super) fn is_sole_survivor(&self) -> bool {
         self.siblings.is_empty()
-            && (self.config.lost_replica_count > 0 || self.register.has_pair_log)
+            && (self.config.lost_replica_count > 0
+                || self.register.has_pair_log
+                || self.node_count.reads_register)
     }
 
     /// Returns whether this node begins each ballot with a claim.

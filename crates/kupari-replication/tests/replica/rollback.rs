@@ -416,3 +416,22 @@ fn single_node_that_learns_of_siblings_late_stops_with_a_restored_log() {
         assert_eq!(cluster.get_replica(0).is_log_restored(), !has_agreed_earlier);
     }
 }
+
+#[test]
+fn only_address_with_an_empty_disk_waits_exactly_if_the_register_is_a_pairs() {
+    for has_run_alone in [false, true] {
+        let (mut cluster, _) = start_with_backup(2);
+        (0..2).for_each(|node| cluster.crash(node));
+        if has_run_alone {
+            let disk = cluster.nodes[0].disk.clone();
+            start_single_address(&mut cluster, disk, 0);
+            cluster.wait_for_leader(0, 1_000);
+            cluster.checker.record_disk_replacement(1, &StoredLog::default());
+        }
+        start_single_address(&mut cluster, StoredLog::default(), 0);
+        cluster.get_process(0).replica.note_former_replica(None);
+        cluster.get_process(0).replica.wait_for_removed_writer();
+        cluster.run_for(10_000);
+        assert_eq!(cluster.iter_leaders().count(), usize::from(has_run_alone));
+    }
+}
