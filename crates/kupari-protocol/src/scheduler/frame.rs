@@ -136,7 +136,7 @@ impl FrameHeader {
         Some(match tag {
             PING_TAG => Self::Ping(value),
             ACK_TAG => Self::Ack { token: value, wait_ms: 0 },
-            DELAYED_ACK_TAG => {
+            DELAYED_ACK_TAG if value > TOKEN_MASK => {
                 Self::Ack { token: value & TOKEN_MASK, wait_ms: (value >> TOKEN_BITS).into() }
             }
             _ => Self::Chunk { class: *Class::ALL.get(usize::from(tag))?, remaining_bytes: value },
