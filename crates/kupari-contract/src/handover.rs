@@ -152,7 +152,14 @@ impl Contract {
 
     fn start_epoch(&mut self, update_roster: impl FnOnce(&mut Roster)) {
         self.state.governance.epoch_height = self.state.height;
-        self.update_roster(update_roster);
+        let (membership, is_version_9_active) =
+            (self.membership.clone(), self.state.governance.upgrade.is_version_9_active());
+        self.update_roster(|roster| {
+            update_roster(roster);
+            if is_version_9_active {
+                roster.mark_version_9_epoch(&membership.config);
+            }
+        });
     }
 
     /// Changes and signs the roster.

@@ -10,8 +10,8 @@ use crate::encoding::decode_bounded_list;
 use crate::legacy::{self, MAX_CHUNK_COUNT, PaymentChunk};
 use crate::{
     AccountId, BLOCK_PAYMENTS, Batch, CertificateError, CertificateVerifier, CertifiedHeader,
-    DetailsProof, Head, Header, HeaderBody, PaymentList, Remittance, RemittanceProof, Roster,
-    RowLeaf, RowProof,
+    DetailsProof, Head, Header, HeaderBody, Membership, PaymentList, Remittance, RemittanceProof,
+    Roster, RowLeaf, RowProof,
 };
 
 /// Above the encoded size of any exported receipt. The largest have format 1 or 2, in which lengths,
@@ -185,6 +185,13 @@ impl Receipt {
     /// certificate of a header that was never saved, so only a path to a head of the ledger proves the receipt.
     pub fn has_unbonded_signer(&self, roster: &Roster) -> bool {
         self.certified.certificate.signers.iter().any(|signer| roster.is_unbonded(signer))
+    }
+
+    /// Returns whether the receipt has an unbonded signer, and its payer must have kept what a path needs. Before
+    /// format version 9 nobody did, so an earlier epoch's certificate has to suffice, as it did in version 8.
+    pub fn needs_ancestor_path(&self, membership: &Membership) -> bool {
+        let (roster, epoch) = (membership.roster(), self.certified.certificate.epoch);
+        self.has_unbonded_signer(roster) && roster.is_version_9_epoch(&membership.config, epoch)
     }
 
     pub(crate) fn get_row(&self) -> Option<&RowProof> {

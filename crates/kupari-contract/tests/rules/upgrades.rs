@@ -1,7 +1,8 @@
 //! The activation of format versions.
 
-use kupari_types::AccountId;
-use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, Transaction};
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, OwnerAction, Transaction};
+use kupari_types::{AccountId, Roster};
 
 use crate::fixture::*;
 
@@ -65,4 +66,22 @@ fn downgrade_of_a_member_or_the_ledger_restarts_the_wait() {
     fixture.assert_no_activation(8);
     fixture.ledger.set_supported_version(9);
     fixture.assert_activation_after(1 + ACTIVATION_BLOCK_COUNT);
+}
+
+#[test]
+fn roster_names_the_first_epoch_that_starts_in_version_9() {
+    let list_version_9_epochs = |fixture: &Fixture| {
+        let roster: Roster = decode(&encode(&fixture.ledger.view().governance.roster)).unwrap();
+        let config = &fixture.network.membership.config;
+        assert!(roster.verify(config));
+        Vec::from_iter((0..=roster.epoch()).filter(|&it| roster.is_version_9_epoch(config, it)))
+    };
+    let mut fixture = create_fixture(4);
+    fixture.execute_request(AccountId(3), OwnerAction::Leave);
+    fixture.run_handover(0..4);
+    fixture.produce_blocks(ACTIVATION_BLOCK_COUNT);
+    assert_eq!(fixture.ledger.contract().get_active_version(), 9);
+    assert_eq!(list_version_9_epochs(&fixture), []);
+    fixture.run_handover(0..3);
+    assert_eq!(list_version_9_epochs(&fixture), [3, 4]);
 }

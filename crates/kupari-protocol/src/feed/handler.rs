@@ -61,6 +61,8 @@ impl Feed {
             {
                 return Ok(Some(FeedJob::MatchBareReceipts(receipts)));
             }
+            // The sender has seen the activation first, and repeats its query.
+            FeedMessage::AncestorQuery(_) if !step.is_version_9_active() => {}
             FeedMessage::AncestorQuery(query) => {
                 return Ok(Some(FeedJob::AnswerAncestorQuery(query)));
             }

@@ -1,17 +1,25 @@
 //! Every change of the membership since genesis.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Committee, KeyChange, KeyVersion};
 use crate::crypto::{Signature, Signer};
+use crate::encoding::create_decode_error;
 use crate::{AccountId, Digest, Domain, MemberRecord, MemberSet, NetworkConfig};
 
 /// Numbers the periods between the starts and ends of handovers. Epoch 2c belongs to committee c,
 /// and the *joint* epoch 2c + 1 to both c and c + 1.
 pub type Epoch = u32;
 
+/// Format version 8 has only this bit in its byte.
+const JOINT_FLAG: u8 = 1;
+/// `first_version_9_epoch` follows the byte.
+const VERSION_9_FLAG: u8 = 2;
+
 /// What a verifier of certificates needs besides the genesis file. It only grows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     /// The new committee of each handover that has started.
     committees: Vec<Committee>,
@@ -23,8 +31,52 @@ pub struct Roster {
     key_changes: Vec<KeyChange>,
     /// The accounts whose bonds the ledger has returned.
     unbonded: MemberSet,
+    /// In a network that was founded in an earlier format version, the first epoch that started in version 9.
+    first_version_9_epoch: Option<Epoch>,
     /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
     signature: Option<Signature>,
+}
+
+impl BorshSerialize for Roster {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            committees,
+            is_joint,
+            admitted,
+            key_changes,
+            unbonded,
+            first_version_9_epoch,
+            signature,
+        } = self;
+        let flags = (u8::from(*is_joint) * JOINT_FLAG)
+            | (u8::from(first_version_9_epoch.is_some()) * VERSION_9_FLAG);
+        (committees, flags).serialize(writer)?;
+        first_version_9_epoch.iter().try_for_each(|epoch| epoch.serialize(writer))?;
+        (admitted, key_changes, unbonded, signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Roster {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (committees, flags) = <(_, u8)>::deserialize_reader(reader)?;
+        if flags & !(JOINT_FLAG | VERSION_9_FLAG) != 0 {
+            return Err(create_decode_error("a roster has invalid flags"));
+        }
+        let first_version_9_epoch =
+            (flags & VERSION_9_FLAG != 0).then(|| Epoch::deserialize_reader(reader)).transpose()?;
+        let (admitted, key_changes, unbonded, signature) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let is_joint = flags & JOINT_FLAG != 0;
+        Ok(Self {
+            committees,
+            is_joint,
+            admitted,
+            key_changes,
+            unbonded,
+            first_version_9_epoch,
+            signature,
+        })
+    }
 }
 
 impl Roster {
@@ -105,6 +157,19 @@ impl Roster {
     /// Notes that the ledger has returned the bond of `account`.
     pub fn mark_unbonded(&mut self, account: AccountId) {
         self.unbonded.insert(account);
+    }
+
+    /// Returns whether `epoch` started while format version 9 was active.
+    pub fn is_version_9_epoch(&self, config: &NetworkConfig, epoch: Epoch) -> bool {
+        config.genesis().get_first_active_version() >= 9
+            || self.first_version_9_epoch.is_some_and(|first_epoch| first_epoch <= epoch)
+    }
+
+    /// Notes that the latest epoch has started while format version 9 was active.
+    pub fn mark_version_9_epoch(&mut self, config: &NetworkConfig) {
+        if !self.is_version_9_epoch(config, self.epoch()) {
+            self.first_version_9_epoch = Some(self.epoch());
+        }
     }
 
     /// Returns whether this roster equals `earlier` or has grown from it.

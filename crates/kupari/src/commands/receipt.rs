@@ -75,23 +75,28 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Verify { receipt_file, genesis, trust_former_members } => {
             let document = read_receipt(&receipt_file)?;
             let membership = load_membership(&genesis)?;
-            let verify_document = || -> Result<bool> {
+            let verify_document = || -> Result<(bool, bool)> {
                 let membership = document.extend_membership(&membership)?;
                 let receipt = document.decode_proof(&membership)?;
                 receipt.verify(&mut CertificateVerifier::new(membership.clone(), 1))?;
-                Ok(receipt.has_unbonded_signer(membership.roster()))
+                Ok((
+                    receipt.has_unbonded_signer(membership.roster()),
+                    receipt.needs_ancestor_path(&membership),
+                ))
             };
             let name = receipt_file.display();
-            let has_unbonded_signer =
+            let (has_unbonded_signer, needs_path) =
                 verify_document().with_context(|| format!("{name} is invalid"))?;
+            let has_path = document.settlement.as_ref().is_some_and(|it| it.ancestry_proven);
             ensure!(
-                !has_unbonded_signer
-                    || trust_former_members
-                    || document.settlement.as_ref().is_some_and(|it| it.ancestry_proven),
+                has_path || !needs_path || trust_former_members,
                 "{name} is not proven: a signer of its certificate has got its bond back, and it has \
                  no ancestor path to a settled head. Export it again while the payer's nodes run, or \
                  pass --trust-former-members"
             );
+            if has_unbonded_signer && !has_path {
+                eprintln!("note: {name} relies on the key of a member that has got its bond back");
+            }
             ("valid", document)
         }
         Action::Import { receipt_file, connection } => {
