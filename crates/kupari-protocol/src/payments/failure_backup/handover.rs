@@ -134,8 +134,9 @@ impl LogHandover {
         mut versions: Vec<(AccountId, CopyVersion)>,
         nonce: u64,
     ) {
-        // The sender may see the joint epoch first.
-        if step.membership.registry.are_ordered_accounts(versions.iter().map(|it| it.0))
+        // The sender may see the joint epoch first. It repeats an offer that precedes this member's activation.
+        if step.is_version_9_active()
+            && step.membership.registry.are_ordered_accounts(versions.iter().map(|it| it.0))
             && (step.membership.epoch()..=step.membership.epoch() + 1).contains(&epoch)
             && step.membership.get_current_committee().contains(sender)
         {
