@@ -148,7 +148,7 @@ impl NodeClient {
         payments: &[NewPayment],
         wait: Duration,
     ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
-        self.submit_bulk(payments, wait, &[]).await
+        Ok(self.submit_checked(payments, wait, false, None).await?.0)
     }
 
     /// Like [`Self::submit_payments`], but all `payments` are saved in one batch, or none is.
@@ -157,34 +157,38 @@ impl NodeClient {
         payments: &[NewPayment],
         wait: Duration,
     ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
-        self.submit_bulk(payments, wait, &[("atomic", true)]).await
+        Ok(self.submit_checked(payments, wait, true, None).await?.0)
     }
 
-    async fn submit_bulk(
+    /// Like [`Self::submit_payments`] or [`Self::submit_atomically`], but fails with `check_outdated`
+    /// if `check_version` is given and outdated. Also returns its value for the next request.
+    pub async fn submit_checked(
         &self,
         payments: &[NewPayment],
         wait: Duration,
-        query: &[(&str, bool)],
-    ) -> Result<Vec<Result<Submission, Problem>>, NodeError> {
+        is_atomic: bool,
+        check_version: Option<&str>,
+    ) -> Result<(Vec<Result<Submission, Problem>>, Option<String>), NodeError> {
         let request = self
             .create_waiting_request(Method::POST, &["v1", "payments", "bulk"], wait)
-            .query(query);
+            .query(&[("atomic", is_atomic.then_some("true")), ("check_version", check_version)]);
         let request = request.json(&BulkRequest { payments: payments.into() });
         let body = JsonBody::read(send(request).await?).await?;
         // Trying both variants of each row takes twice the time, and rejected rows are rare.
         #[derive(serde::Deserialize)]
         struct AcceptedRows {
             data: Vec<Submission>,
+            check_version: Option<String>,
         }
-        if let Ok(AcceptedRows { data }) = body.parse() {
-            return Ok(data.into_iter().map(Ok).collect());
+        if let Ok(AcceptedRows { data, check_version }) = body.parse() {
+            return Ok((data.into_iter().map(Ok).collect(), check_version));
         }
         let response: BulkResponse = body.parse()?;
         let results = response.data.into_iter().map(|result| match result {
             BulkResult::Accepted(submission) => Ok(submission),
             BulkResult::Rejected { error } => Err(error),
         });
-        Ok(results.collect())
+        Ok((results.collect(), response.check_version))
     }
 
     /// Returns the member's own payment `id`.

@@ -74,6 +74,7 @@ impl Request {
                 match *request {
                     QueueRequest::Submit { wait_ms, .. }
                     | QueueRequest::SubmitWithQuotedKey { wait_ms, .. }
+                    | QueueRequest::SubmitCheckedBulk { wait_ms, .. }
                     | QueueRequest::SubmitChecked { wait_ms, .. } => wait_ms,
                     _ => 0,
                 }

@@ -21,7 +21,7 @@ use kupari_files::table::read_bytes;
 use kupari_payment_files::{Row, Validator, decode_file, pain_file};
 
 use self::checks::{RowCheck, check_rows};
-use self::duplicates::{DuplicateArgs, find_duplicates};
+use self::duplicates::{CheckVersion, DuplicateArgs, DuplicateGuard, Overrides, find_duplicates};
 use self::messages::print_messages;
 use self::preview::Preview;
 pub use self::results::read_unpaid_ids;
@@ -85,7 +85,7 @@ pub async fn execute_run(
     let text = read_bytes(path)
         .and_then(|bytes| decode_file(bytes, args.encoding))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
+    let Status { member: payer, currency, node, .. } = client.call(NodeClient::get_status).await?;
     if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
         bail!(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
@@ -112,6 +112,7 @@ pub async fn execute_run(
     // The braces free the validator's other fields.
     let Validator { mut rows, invoice_rows, suspect_lines, template, .. } = { validator };
 
+    let version = CheckVersion::fetch(client, node.map(|node| node.format_version)).await?;
     let (checks, warnings) = check_rows(client, &mut rows, |payment, check| {
         duplicates::restore_row_count(payment, check)
             | ((is_xml || has_date_column)
@@ -119,10 +120,11 @@ pub async fn execute_run(
     })
     .await?;
     warnings.print("warning");
-    let (mut duplicates, invoice_groups) =
+    let (mut file_check, invoice_groups) =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
     duplicates::record_row_counts(&mut rows, &checks, &invoice_groups);
-    duplicates::add_unidentified_rows(&mut duplicates, &rows, &checks, &suspect_lines);
+    let duplicates = &mut file_check.duplicates;
+    duplicates::add_unidentified_rows(duplicates, &rows, &checks, &suspect_lines);
     duplicates.print("warning");
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     let result_encoding = args.encoding.unwrap_or(UTF_8);
@@ -158,17 +160,31 @@ pub async fn execute_run(
         return Ok(());
     }
     eprintln!("{preview}");
+    let overrides = match args.yes {
+        true => args.duplicates.check_overrides(&rows, duplicates)?,
+        false => confirm_run().map(|()| Overrides::default())?,
+    };
+    let mut guard = DuplicateGuard::new(client, &rows, &checks, file_check, overrides, version);
     if !args.yes {
-        confirm_run()?;
-    } else {
-        args.duplicates.check_overrides(&rows, &duplicates)?;
+        // The question may have been open for hours, and a plain submission outdates no check.
+        guard
+            .repeat_check(&Vec::from_iter(0..rows.len()))
+            .await
+            .context("nothing was submitted")?;
     }
 
     unsaved_profile.map(input::UnsavedProfile::save).transpose()?;
     let result_file = ResultFile::create(&result_path, path)?;
-    let (outcomes, submit_result) =
-        submit::submit_rows(client, &rows, &checks, wait, args.confirm_rolled_back, args.atomic)
-            .await;
+    let (outcomes, submit_result) = submit::submit_rows(
+        client,
+        &rows,
+        &checks,
+        &mut guard,
+        wait,
+        args.confirm_rolled_back,
+        args.atomic,
+    )
+    .await;
     let write_result = result_file.write_rows(&rows, &outcomes);
     let summary = Summary::new(&rows, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });

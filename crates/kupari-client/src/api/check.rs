@@ -10,7 +10,7 @@ use super::{ListedPayment, Problem};
 pub struct PaymentCheckList {
     /// One result for each row of the request, in the same order.
     pub data: Vec<PaymentCheck>,
-    /// An opaque value for the parameter of `POST /v1/payments` with this name.
+    /// An opaque value for the parameter of a submission with this name.
     #[serde(default)]
     pub check_version: String,
 }
@@ -24,7 +24,8 @@ pub enum DuplicateCriterion {
     Invoice,
     /// The invoice number has another prefix, or is in another field.
     Number,
-    /// Both have the same reference, and no invoice, shipment or leg distinguishes them.
+    /// Both have the same reference, and no invoice, shipment or leg distinguishes them. Or both
+    /// refund the same payment.
     Reference,
     /// Both pay the same shipment or leg.
     Shipment,
@@ -81,7 +82,11 @@ pub struct PaymentCheck {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub duplicate_of: Option<Box<ListedPayment>>,
-    /// Why the payment seems to repeat `duplicate_of`.
+    /// Without `duplicate_of`, the index of a preceding new row of the request that this one seems to repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub duplicate_of_row: Option<usize>,
+    /// Why the payment seems to repeat `duplicate_of` or `duplicate_of_row`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub duplicate_criterion: Option<DuplicateCriterion>,

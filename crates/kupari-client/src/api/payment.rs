@@ -380,6 +380,10 @@ pub struct BulkRequest<'a> {
 pub struct BulkResponse {
     /// One result for each row of the request, in the same order.
     pub data: Vec<BulkResult>,
+    /// If the request had this parameter, its value for the next request that relies on the same check.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub check_version: Option<String>,
 }
 
 /// The result of one row of a bulk request.

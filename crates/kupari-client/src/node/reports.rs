@@ -29,9 +29,21 @@ impl NodeClient {
         &self,
         payments: &[NewPayment],
     ) -> Result<Vec<PaymentCheck>, NodeError> {
+        Ok(self.fetch_check_list(payments).await?.data)
+    }
+
+    /// Returns the version of every check that starts after this call, for [`Self::submit_checked`].
+    pub async fn get_check_version(&self) -> Result<String, NodeError> {
+        Ok(self.fetch_check_list(&[]).await?.check_version)
+    }
+
+    async fn fetch_check_list(
+        &self,
+        payments: &[NewPayment],
+    ) -> Result<PaymentCheckList, NodeError> {
         let request = self.create_request(Method::POST, &["v1", "payment-checks"]);
         let request = request.json(&BulkRequest { payments: payments.into() });
-        Ok(fetch_json::<PaymentCheckList>(request.timeout(CHECK_TIMEOUT)).await?.data)
+        fetch_json(request.timeout(CHECK_TIMEOUT)).await
     }
 
     /// Returns one page of the payments that may be the `duplicate_of` of any of `payments`.

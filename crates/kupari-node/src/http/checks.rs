@@ -65,7 +65,7 @@ pub(super) async fn check_payments(
     let (requests, _reservations) = read_rows(&api.0, caller.clone(), body).await?;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
-    let check_version = hex::encode(encode(&listing.check_version));
+    let check_version = format_check_version(listing.check_version);
     let id_failures = fetch_id_failures(&api, &requests).await?;
     let payments = find_payments(&api, &requests).await?;
     let shared_api = api.0.clone();
@@ -138,6 +138,10 @@ async fn run_blocking<T: Send + 'static>(
     task: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, ApiError> {
     api.search_threads.acquire_permit().await?.run_blocking(task).await
+}
+
+pub(super) fn format_check_version(version: CheckVersion) -> String {
+    hex::encode(encode(&version))
 }
 
 /// A malformed `text` is the version of no check, and so is outdated.
@@ -265,6 +269,8 @@ fn add_duplicates(api: &Api, rows: Vec<CheckedRow>, matches: &Matches) -> Vec<Pa
     );
     file_duplicates.extend(find_file_duplicates(&file_rows));
     let now_ms = read_unix_time_ms();
+    let get_id =
+        |index: usize| rows[index].request.as_ref().map(|it| normalize_text(&it.remittance.id));
     let find_duplicate = |(index, row): (usize, &CheckedRow)| {
         let in_history = row.probes.iter().find_map(|probe| {
             let earlier = &**matches.find_match(probe.fingerprint)?;
@@ -273,17 +279,24 @@ fn add_duplicates(api: &Api, rows: Vec<CheckedRow>, matches: &Matches) -> Vec<Pa
                 .accepts_age(earlier.get_public_status(), age_ms)
                 .then_some((probe.criterion, earlier))
         });
-        let (criterion, earlier) = in_history.or_else(|| {
-            let &(criterion, other_index) =
-                file_duplicates.get(&index).filter(|_| !row.probes.is_empty())?;
-            Some((criterion, rows[other_index].own_payment.as_ref()?))
-        })?;
-        Some((criterion, Box::new(convert_row(&api.node, earlier.clone()))))
+        let convert_payment = |row: &Row<'static>| Box::new(convert_row(&api.node, row.clone()));
+        if let Some((criterion, earlier)) = in_history {
+            return Some((criterion, Some(convert_payment(earlier)), None));
+        }
+        let &(criterion, other_index) =
+            file_duplicates.get(&index).filter(|_| !row.probes.is_empty())?;
+        match &rows[other_index].own_payment {
+            Some(payment) => Some((criterion, Some(convert_payment(payment)), None)),
+            // A submission pays rows with one id once.
+            None if get_id(other_index) == get_id(index) => None,
+            None => Some((criterion, None, Some(other_index))),
+        }
     };
     let duplicates = Vec::from_iter(rows.iter().enumerate().map(find_duplicate));
     let checks = rows.into_iter().zip(duplicates).map(|(row, duplicate)| {
-        let (duplicate_criterion, duplicate_of) = duplicate.unzip();
-        PaymentCheck { duplicate_of, duplicate_criterion, ..row.check }
+        let Some((criterion, duplicate_of, duplicate_of_row)) = duplicate else { return row.check };
+        let duplicate_criterion = Some(criterion);
+        PaymentCheck { duplicate_of, duplicate_of_row, duplicate_criterion, ..row.check }
     });
     checks.collect()
 }
@@ -313,6 +326,7 @@ fn get_fields(request: &PaymentRequest) -> PaymentFields<'_> {
         amount: *amount,
         id: &remittance.id,
         texts: remittance.list_texts(),
+        refunded_sequence: remittance.get_refunded_sequence(),
     }
 }
 

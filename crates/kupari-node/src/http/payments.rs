@@ -23,13 +23,14 @@ use utoipa::IntoParams;
 use super::account::{call_for_acknowledgement, confirm_account_count, count_known_accounts};
 use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
-use super::checks::parse_check_version;
+use super::checks::{format_check_version, parse_check_version};
 use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
 };
 use super::idempotency_key::apply_idempotency_key;
 use super::json::{parse_object, split_rows};
+use super::receipts::is_version_9_active;
 use super::views::convert_payment;
 use super::{Api, ApiState};
 use crate::clock::to_unix_ms;
@@ -52,6 +53,11 @@ pub(super) struct SubmitParameters {
     /// If true, every row is saved in one batch, or none is. An invalid row then fails the whole request.
     #[serde(default)]
     atomic: bool,
+    /// From a check of the payments, or from the response to the previous request that relied on that
+    /// check. A request with a new `id` gets `check_outdated` if another submission with this
+    /// parameter, or a change of leader, has followed.
+    #[param(nullable = false)]
+    check_version: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -171,7 +177,18 @@ pub(super) async fn submit_bulk(
         form_group(&mut requests, api.node.membership().config.ledger_payee())?;
     }
 
-    let request = QueueRequest::Submit { payments: requests, wait_ms: parameters.wait.0 };
+    let (payments, WaitMs(wait_ms)) = (requests, parameters.wait);
+    let check_version = parameters.check_version.as_deref().map(parse_check_version).transpose()?;
+    let request = match check_version {
+        None => QueueRequest::Submit { payments, wait_ms },
+        Some(check_version) if is_version_9_active(&api) => {
+            QueueRequest::SubmitCheckedBulk { payments, check_version, wait_ms }
+        }
+        Some(_) => {
+            let reason = "format version 9, which check_version needs in a bulk request";
+            return Err(RequestError::NotReady(reason.to_owned()).into());
+        }
+    };
     let mut submissions = call_for_submissions(&api, &caller, request).await?;
     let results = parse_results.into_iter().map(|parse_result| {
         match parse_result
@@ -181,7 +198,13 @@ pub(super) async fn submit_bulk(
             Err(ApiError(error)) => BulkResult::Rejected { error },
         }
     });
-    Ok(reservation.into_json_response(&BulkResponse { data: results.collect() }))
+    let data = Vec::from_iter(results);
+    let has_new_payment =
+        data.iter().any(|result| matches!(result, BulkResult::Accepted(it) if !it.replayed));
+    let check_version = check_version.map(|(term, count)| {
+        format_check_version((term, count.saturating_add(has_new_payment.into())))
+    });
+    Ok(reservation.into_json_response(&BulkResponse { data, check_version }))
 }
 
 fn is_payee_unknown<T>(result: &Result<T, ApiError>) -> bool {

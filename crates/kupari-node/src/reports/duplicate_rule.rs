@@ -10,6 +10,8 @@
 
 mod date_format;
 mod invoice_groups;
+mod invoice_numbers;
+mod invoice_parser;
 #[cfg(test)]
 mod tests;
 
@@ -25,19 +27,19 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::date_format::list_date_traits;
 pub use self::invoice_groups::{INVOICE_ROW_COUNT_KEY, InvoiceGroups};
+use self::invoice_numbers::{
+    Evidence, Invoices, extract_invoices, is_reference_bare, strip_zero_fraction,
+};
 use super::Fingerprint;
 use super::fingerprint::FingerprintTable;
 use super::invoice_list::{
-    find_labelled_invoice, list_creditor_references, list_invoices, list_labelled_invoices,
-    list_likely_memo_invoices, mask_digits, split_invoice_field,
+    list_creditor_references, list_invoices, list_likely_memo_invoices, mask_digits,
 };
 
 /// How long a finished payment counts if nothing but its id identifies it: a month, and some days.
 const CONTENT_WINDOW_MS: u64 = 35 * 24 * 60 * 60 * 1_000;
 /// The letters of a series that are compared, so that `INV-1` equals `Invoice-1`.
 const SERIES_CHAR_COUNT: usize = 3;
-/// A reference with fewer digits equals an invoice too often by chance.
-const MIN_REFERENCE_DIGIT_COUNT: usize = 4;
 /// The first of these in an id without letters is that id's format.
 const ID_SEPARATORS: [u8; 3] = *b"-./";
 
@@ -52,6 +54,8 @@ pub struct PaymentFields<'a> {
     pub id: &'a str,
     /// In the order of [`kupari_types::REMITTANCE_TEXTS`].
     pub texts: [&'a str; 5],
+    /// The sequence number of the payee's payment that it refunds.
+    pub refunded_sequence: Option<u64>,
 }
 
 /// A fingerprint that makes an earlier payment a duplicate.
@@ -88,7 +92,7 @@ enum Optional<'a> {
 #[derive(BorshSerialize)]
 enum Property<'a> {
     /// Does not include the amount.
-    Invoice(&'a str),
+    Invoice(Evidence, &'a str),
     Label(Source, &'a str),
     Number {
         source: Source,
@@ -120,15 +124,12 @@ enum Property<'a> {
         text: &'a str,
         has_unique_format: bool,
     },
-    /// A [`Source::BareReference`] that may be an invoice number. Does not include the amount.
-    CreditorReference(&'a str),
+    Refund(u64),
     IdFormat {
         separator: Option<u8>,
         identifiers: Optional<'a>,
         is_cancelled: bool,
     },
-    /// One of several numbers in a memo, which may be an invoice. Does not include the amount.
-    MemoNumber(&'a str),
     /// One trait of the format of an id or an invoice that may be a date.
     DateFormat {
         source: Source,
@@ -181,9 +182,10 @@ impl PaymentFields<'_> {
         let mut collector = Collector::new(self, Side::Record, Scope::History);
         if may_be_paid {
             collector.add_all();
-            list_invoices(&Remittance::default(), metadata)
-                .iter()
-                .for_each(|text| collector.add_invoice(text));
+            let listed_invoices = list_invoices(&Remittance::default(), metadata);
+            let mut invoices = Invoices::default();
+            listed_invoices.iter().for_each(|text| invoices.add_listed(text));
+            collector.add_invoices(&invoices);
         } else if status == PaymentStatus::Cancelled {
             collector.add_content(Criterion::Cancelled);
         }
@@ -226,8 +228,8 @@ pub fn find_file_duplicates(rows: &[impl FileRow]) -> HashMap<usize, (Criterion,
     for (position, payment) in rows.iter().map(FileRow::get_fields).enumerate() {
         let [_, _, _, shipment, leg] = payment.texts;
         // A file may divide an invoice among shipments and legs.
-        grouped_positions
-            .push((hasher.hash_one((payment.payee, [shipment, leg].map(simplify_text))), position));
+        let division = [shipment, leg].map(|text| simplify_text(strip_zero_fraction(text)));
+        grouped_positions.push((hasher.hash_one((payment.payee, division)), position));
         *format_counts.entry(hash_format(&payment)).or_default() += 1;
     }
     grouped_positions.sort_unstable();
@@ -261,54 +263,41 @@ pub fn find_file_duplicates(rows: &[impl FileRow]) -> HashMap<usize, (Criterion,
 
 /// Lists the fingerprints of one payment. Each `add_` method has both sides of one criterion.
 struct Collector<'a> {
-    payment: &'a PaymentFields<'a>,
+    payment: PaymentFields<'a>,
     side: Side,
     scope: Scope,
     probes: Vec<Probe>,
 }
 
 impl<'a> Collector<'a> {
-    fn new(payment: &'a PaymentFields<'a>, side: Side, scope: Scope) -> Self {
+    fn new(payment: &PaymentFields<'a>, side: Side, scope: Scope) -> Self {
+        let payment = PaymentFields { texts: payment.texts.map(strip_zero_fraction), ..*payment };
         Self { payment, side, scope, probes: Vec::new() }
     }
 
-    fn collect(payment: &'a PaymentFields<'a>, side: Side, scope: Scope) -> Vec<Probe> {
+    fn collect(payment: &PaymentFields<'a>, side: Side, scope: Scope) -> Vec<Probe> {
         let mut collector = Self::new(payment, side, scope);
         collector.add_all();
         collector.probes
     }
 
     fn add_all(&mut self) {
-        let [reference, memo, invoice, shipment, leg] = self.payment.texts;
+        let [reference, _, invoice, shipment, leg] = self.payment.texts;
         let [shipment, leg] = [shipment, leg].map(simplify_text);
+        self.add_invoices(&extract_invoices(self.payment.texts));
         if !invoice.is_empty() {
-            self.add_invoice(invoice);
-            split_invoice_field(invoice).into_iter().for_each(|part| self.add_invoice(part));
             self.add_label(Source::Invoice, invoice);
             self.add_date_format(Criterion::Number, Source::Invoice, invoice, "");
-        } else if !reference.is_empty() {
-            let is_bare =
-                shipment.is_empty() && leg.is_empty() && !reference.contains(char::is_whitespace);
-            self.add_label(
-                if is_bare { Source::BareReference } else { Source::Reference },
-                reference,
-            );
-            if is_bare && reference.matches(char::is_numeric).count() >= MIN_REFERENCE_DIGIT_COUNT {
-                self.add_creditor_reference(reference);
+        } else {
+            self.add_document_numbers();
+            if !reference.is_empty() {
+                let is_bare = is_reference_bare(self.payment.texts);
+                let source = if is_bare { Source::BareReference } else { Source::Reference };
+                self.add_label(source, reference);
             }
         }
-        if invoice.is_empty() {
-            self.add_listed_invoices();
-        }
-        if self.scope == Scope::History
-            && invoice.is_empty()
-            && let Some(number) = [reference, memo].into_iter().find_map(find_labelled_invoice)
-        {
-            self.add_numbers(
-                Criterion::Number,
-                Source::Invoice,
-                &list_numbers(Source::Invoice, &number),
-            );
+        if let Some(sequence) = self.payment.refunded_sequence {
+            self.add_property(Criterion::Reference, &Property::Refund(sequence));
         }
         if self.scope == Scope::History || invoice.is_empty() && reference.is_empty() {
             self.add_label(Source::Id, self.payment.id);
@@ -332,65 +321,47 @@ impl<'a> Collector<'a> {
         }
     }
 
-    fn add_invoice(&mut self, invoice: &str) {
-        self.add_for_any_amount(invoice, |text| Property::Invoice(text));
-        if self.side == Side::Probe {
-            self.add_for_any_amount(invoice, |text| Property::CreditorReference(text));
-            self.add_for_any_amount(invoice, |text| Property::MemoNumber(text));
+    fn add_invoices(&mut self, invoices: &Invoices) {
+        for (evidence, number) in &invoices.numbers {
+            self.add_invoice(*evidence, number);
+        }
+        for invoice in &invoices.single_invoices {
+            self.add_label(Source::Invoice, invoice);
         }
     }
 
-    /// A number in a memo matches an invoice, but no number in another memo: both may be a year.
-    fn add_listed_invoices(&mut self) {
+    /// Adds the numbers that a pain.001 run joins with spaces, whatever their formats are.
+    fn add_document_numbers(&mut self) {
         let [reference, memo, ..] = self.payment.texts;
-        let invoices =
-            list_labelled_invoices(reference).into_iter().chain(list_labelled_invoices(memo));
-        for invoice in invoices.chain(list_creditor_references(reference, memo)) {
-            self.add_invoice(invoice);
-        }
         if memo.is_empty() {
             return;
         }
+        for invoice in list_creditor_references(reference, memo) {
+            self.add_invoice(Evidence::Certain, invoice);
+        }
         let remittance =
             Remittance::from_texts(String::new(), self.payment.texts.map(str::to_owned));
-        if self.side == Side::Record && self.scope == Scope::History {
-            for number in list_invoices(&remittance, &BTreeMap::new()) {
-                self.add_for_any_amount(&number, |text| Property::MemoNumber(text));
-            }
-            return;
-        }
-        for number in list_likely_memo_invoices(&remittance) {
-            if self.side == Side::Record {
-                self.add_for_any_amount(&number, |text| Property::MemoNumber(text));
-            } else {
-                self.add_for_any_amount(&number, |text| Property::Invoice(text));
-                self.add_for_any_amount(&number, |text| Property::CreditorReference(text));
-            }
-        }
+        let numbers = match (self.side, self.scope) {
+            (Side::Record, Scope::History) => list_invoices(&remittance, &BTreeMap::new()),
+            _ => list_likely_memo_invoices(&remittance),
+        };
+        numbers.iter().for_each(|number| self.add_invoice(Evidence::Possible, number));
     }
 
-    /// Matches an invoice, but no other reference: a customer's standing reference is on every payment.
-    fn add_creditor_reference(&mut self, reference: &str) {
-        match self.side {
-            Side::Record => {
-                self.add_for_any_amount(reference, |text| Property::CreditorReference(text))
+    /// Matches at any amount.
+    fn add_invoice(&mut self, own_evidence: Evidence, number: &str) {
+        let evidence_list = match self.side {
+            Side::Record => &[own_evidence],
+            Side::Probe => own_evidence.list_matches(),
+        };
+        for (text, mask) in iter_forms(number) {
+            for &evidence in evidence_list {
+                let property = Property::Invoice(evidence, &text);
+                let hash = xxh3_64(&encode(&(self.payment.payee, property)));
+                let fingerprint = Fingerprint::new(hash, mask, self.payment.refunded_sequence);
+                let criterion = Criterion::Invoice;
+                self.probes.push(Probe { criterion, fingerprint, has_age_limit: false });
             }
-            Side::Probe => {
-                self.add_for_any_amount(reference, |text| Property::Invoice(text));
-                self.add_for_any_amount(reference, |text| Property::MemoNumber(text));
-            }
-        }
-    }
-
-    fn add_for_any_amount(&mut self, identifier: &str, create_property: fn(&str) -> Property<'_>) {
-        for (text, mask) in iter_forms(identifier) {
-            let hash = xxh3_64(&encode(&(self.payment.payee, create_property(&text))));
-            let fingerprint = Fingerprint { hash, mask };
-            self.probes.push(Probe {
-                criterion: Criterion::Invoice,
-                fingerprint,
-                has_age_limit: false,
-            });
         }
     }
 
@@ -461,7 +432,7 @@ impl<'a> Collector<'a> {
                 &Property::Shipment { text: shipment, leg, label },
             );
         }
-        if self.scope == Scope::History && !leg.is_empty() {
+        if !leg.is_empty() {
             self.add_property(Criterion::Shipment, &Property::Leg { shipment, leg });
         }
     }
@@ -577,7 +548,7 @@ impl<'a> Collector<'a> {
             matches!(property, Property::Content { .. } | Property::IdFormat { .. });
         self.probes.push(Probe {
             criterion,
-            fingerprint: Fingerprint { hash, mask },
+            fingerprint: Fingerprint::new(hash, mask, self.payment.refunded_sequence),
             has_age_limit,
         });
     }

@@ -11,16 +11,36 @@ use smallvec::SmallVec;
 use super::index::{Key, KeysBySegment};
 use super::{IndexView, Row};
 
-/// Two fingerprints match if their hashes are equal and their masks are compatible.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Two fingerprints match if their hashes are equal and their masks are compatible, unless they belong
+/// to refunds of different payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fingerprint {
     pub(super) hash: u64,
-    pub(super) mask: PunctuationMask,
+    mask: PunctuationMask,
+    /// Derived from the refunded sequence number, or 0 if the payment is no refund.
+    refund_tag: u32,
+}
+
+impl Fingerprint {
+    pub(super) fn new(hash: u64, mask: PunctuationMask, refunded_sequence: Option<u64>) -> Self {
+        let create_tag = |sequence| (sequence % u64::from(u32::MAX)) as u32 + 1;
+        Self { hash, mask, refund_tag: refunded_sequence.map_or(0, create_tag) }
+    }
+
+    fn is_match(self, other: Self) -> bool {
+        let tags = [self.refund_tag, other.refund_tag];
+        self.hash == other.hash
+            && self.mask.is_compatible(other.mask)
+            && (tags[0] == tags[1] || tags.contains(&0))
+    }
 }
 
 /// Keeps the first value that is inserted for each fingerprint.
 #[derive(Debug)]
-pub struct FingerprintMap<T>(HashMap<u64, SmallVec<[(PunctuationMask, T); 1]>>);
+pub struct FingerprintMap<T>(HashMap<u64, SmallVec<[MapEntry<T>; 1]>>);
+
+/// The mask and the refund tag of a [`Fingerprint`], and its value.
+type MapEntry<T> = (PunctuationMask, u32, T);
 
 impl<T> Default for FingerprintMap<T> {
     fn default() -> Self {
@@ -44,30 +64,35 @@ impl<T> FingerprintMap<T> {
 
     /// Inserts `value` unless `fingerprint` has one.
     pub fn insert(&mut self, fingerprint: Fingerprint, value: T) {
-        let entries = self.0.entry(fingerprint.hash).or_default();
-        if entries.iter().all(|(mask, _)| *mask != fingerprint.mask) {
-            entries.push((fingerprint.mask, value));
+        let Fingerprint { hash, mask, refund_tag } = fingerprint;
+        let entries = self.0.entry(hash).or_default();
+        if entries.iter().all(|entry| (entry.0, entry.1) != (mask, refund_tag)) {
+            entries.push((mask, refund_tag, value));
         }
     }
 
     /// Returns the first value whose fingerprint matches `fingerprint`.
     pub fn find_match(&self, fingerprint: Fingerprint) -> Option<&T> {
-        let mut entries = self.0.get(&fingerprint.hash)?.iter();
-        entries.find(|(mask, _)| mask.is_compatible(fingerprint.mask)).map(|(_, value)| value)
+        self.0.get(&fingerprint.hash)?.iter().find_map(|&(mask, refund_tag, ref value)| {
+            fingerprint.is_match(Fingerprint { mask, refund_tag, ..fingerprint }).then_some(value)
+        })
     }
 }
 
 /// Like a [`FingerprintMap`] of positions that are inserted in increasing order, in a third of the memory.
 pub(super) struct FingerprintTable {
     /// By hash.
-    entries: Vec<(Fingerprint, usize)>,
+    entries: Vec<TableEntry>,
     /// Where each of the equal ranges of hashes starts, and the last one ends. This saves the cache
     /// misses of a binary search.
     bucket_starts: Vec<usize>,
 }
 
+/// The fields of a [`Fingerprint`] and a position, without padding between them.
+type TableEntry = (u64, PunctuationMask, u32, u32);
+
 const ENTRIES_PER_BUCKET: usize = 8;
-const MAX_USUAL_FINGERPRINTS_PER_ROW: usize = 10;
+const MAX_USUAL_FINGERPRINTS_PER_ROW: usize = 16;
 
 fn get_bucket(hash: u64, bucket_count: usize) -> usize {
     ((u128::from(hash) * bucket_count as u128) >> u64::BITS) as usize
@@ -78,15 +103,15 @@ impl FingerprintTable {
     pub fn new(row_count: usize, source: impl Iterator<Item = (Fingerprint, usize)>) -> Self {
         // Unused capacity takes no memory, but growth takes twice the size during its copy.
         let mut entries = Vec::with_capacity(row_count * MAX_USUAL_FINGERPRINTS_PER_ROW);
-        entries.extend(source);
-        entries.sort_unstable_by_key(|&(fingerprint, position)| {
-            (fingerprint.hash, fingerprint.mask, position)
-        });
-        entries.dedup_by_key(|&mut (fingerprint, _)| fingerprint);
+        entries.extend(
+            source.map(|(it, position)| (it.hash, it.mask, it.refund_tag, position as u32)),
+        );
+        entries.sort_unstable();
+        entries.dedup_by_key(|&mut (hash, mask, refund_tag, _)| (hash, mask, refund_tag));
         let bucket_count = 1 + entries.len() / ENTRIES_PER_BUCKET;
         let mut bucket_starts = Vec::with_capacity(bucket_count + 1);
-        for (index, (fingerprint, _)) in entries.iter().enumerate() {
-            bucket_starts.resize(get_bucket(fingerprint.hash, bucket_count) + 1, index);
+        for (index, &(hash, ..)) in entries.iter().enumerate() {
+            bucket_starts.resize(get_bucket(hash, bucket_count) + 1, index);
         }
         bucket_starts.resize(bucket_count + 1, entries.len());
         Self { entries, bucket_starts }
@@ -96,8 +121,12 @@ impl FingerprintTable {
     pub fn find_first_match(&self, fingerprint: Fingerprint) -> Option<usize> {
         let bucket = get_bucket(fingerprint.hash, self.bucket_starts.len() - 1);
         let entries = &self.entries[self.bucket_starts[bucket]..self.bucket_starts[bucket + 1]];
-        let entries = entries.iter().filter(|(it, _)| it.hash == fingerprint.hash);
-        entries.filter(|(it, _)| it.mask.is_compatible(fingerprint.mask)).map(|&(_, it)| it).min()
+        let positions = entries.iter().filter_map(|&(hash, mask, refund_tag, position)| {
+            fingerprint
+                .is_match(Fingerprint { hash, mask, refund_tag })
+                .then_some(position as usize)
+        });
+        positions.min()
     }
 }
 

@@ -19,8 +19,6 @@ pub const INVOICE_LABELS: [&str; 9] =
 const MAX_INVOICE_WORD_COUNT: usize = 4;
 /// The length of a number such as that in `100 pallets`.
 const MAX_QUANTITY_DIGITS: usize = 3;
-/// As in `Rechnungen`.
-const MAX_PLURAL_SUFFIX_BYTES: usize = 2;
 /// A year has fewer.
 const MIN_CREDITOR_REFERENCE_DIGITS: usize = 5;
 const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
@@ -29,52 +27,6 @@ const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
 pub fn list_invoices(remittance: &Remittance, metadata: &BTreeMap<String, String>) -> Vec<String> {
     let recorded = metadata.get(INVOICE_LIST_KEY).and_then(|text| decode_invoice_list(text));
     list_memo_invoices(remittance).into_iter().chain(recorded.unwrap_or_default()).collect()
-}
-
-/// Returns the numbers that the field `invoice` has besides its whole text: those of a list such as
-/// `A-7, A-8`, or the integer that an export has written as `4711.0`.
-pub(super) fn split_invoice_field(invoice: &str) -> Vec<&str> {
-    let parts = Vec::from_iter(invoice.split([',', ';', '+', '&']).map(str::trim));
-    let has_one_format = || {
-        let format = parts[0].replace(is_digit, "");
-        parts.iter().all(|part| part.contains(is_digit) && part.replace(is_digit, "") == format)
-    };
-    // `1,001` is one number.
-    let is_grouped_number = !invoice.contains(' ') && parts.iter().all(|part| part.len() <= 3);
-    if parts.len() > 1 && !is_grouped_number && has_one_format() {
-        return parts;
-    }
-    Vec::from_iter(invoice.strip_suffix(".0").filter(|integer| integer.parse::<u64>().is_ok()))
-}
-
-/// Returns the number after one of [`INVOICE_LABELS`] at the start of `text`, as in `Inv. 88, reminder`.
-pub(super) fn find_labelled_invoice(text: &str) -> Option<String> {
-    let (label, suffix) = text.split_at(text.find(|character: char| !character.is_alphabetic())?);
-    INVOICE_LABELS.iter().find(|known| known.eq_ignore_ascii_case(label))?;
-    let mut words = suffix.split_whitespace().skip_while(|word| {
-        let word = word.trim_matches(|character: char| !character.is_alphanumeric());
-        ["", "n", "no", "nr", "nro", "number"].contains(&&*word.to_lowercase())
-    });
-    let first_word = words.next().filter(|word| word.contains(is_digit))?;
-    let other_words = words.take_while(|word| !word.contains(char::is_alphabetic));
-    Some(Vec::from_iter([first_word].into_iter().chain(other_words)).join(" "))
-}
-
-/// Returns the numbers of a `text` such as `Invoices 88, 89 and 90`, if they all have one format.
-pub(super) fn list_labelled_invoices(text: &str) -> Vec<&str> {
-    let Some((label, list)) = text.split_once([' ', ':']) else { return Vec::new() };
-    let is_label = |known: &&str| {
-        label.len() <= known.len() + MAX_PLURAL_SUFFIX_BYTES
-            && label.get(..known.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(known))
-    };
-    if !INVOICE_LABELS.iter().any(is_label) {
-        return Vec::new();
-    }
-    let items = list.split([' ', ',', ';', '+', '&']).filter(|word| !matches!(*word, "" | "and"));
-    let items = Vec::from_iter(items);
-    let has_one_format =
-        |item: &&str| item.contains(is_digit) && mask_digits(item) == mask_digits(items[0]);
-    if items.len() > 1 && items.iter().all(has_one_format) { items } else { Vec::new() }
 }
 
 /// Returns the creditor references of a payment that has the first as its `reference`, and the

@@ -58,7 +58,8 @@ impl Row<'_> {
             return Vec::new();
         };
         let (id, texts) = (&remittance.id, remittance.list_texts());
-        let fields = PaymentFields { payee: self.counterparty, amount: self.amount, id, texts };
+        let (payee, refunded_sequence) = (self.counterparty, remittance.get_refunded_sequence());
+        let fields = PaymentFields { payee, amount: self.amount, id, texts, refunded_sequence };
         fields.list_fingerprints(self.get_metadata(), self.get_public_status(), self.may_be_paid())
     }
 

@@ -124,6 +124,11 @@ impl Submit {
         self.rows.iter().flatten().map(|(payment, _)| payment.id())
     }
 
+    /// Returns whether any row is accepted, and is no replay.
+    pub fn has_new_payment(&self) -> bool {
+        self.rows.iter().flatten().any(|&(_, is_replay)| !is_replay)
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }

@@ -83,7 +83,8 @@ fn create_batch_query(payer: AccountId, sequence: u64) -> HistoryQuery {
 /// Returns the query for the original of the first refund in `request`.
 fn find_refund_query(request: &QueueRequest) -> Option<HistoryQuery> {
     let payments = match request {
-        QueueRequest::Submit { payments, .. } => &payments[..],
+        QueueRequest::Submit { payments, .. }
+        | QueueRequest::SubmitCheckedBulk { payments, .. } => &payments[..],
         QueueRequest::SubmitChecked { payment, .. }
         | QueueRequest::SubmitWithQuotedKey { payment, .. } => std::slice::from_ref(&**payment),
         _ => &[],
@@ -95,7 +96,9 @@ fn find_refund_query(request: &QueueRequest) -> Option<HistoryQuery> {
 
 fn list_ids(request: &QueueRequest) -> Vec<&str> {
     match request {
-        QueueRequest::Submit { payments, .. } | QueueRequest::Requeue { payments, .. } => {
+        QueueRequest::Submit { payments, .. }
+        | QueueRequest::SubmitCheckedBulk { payments, .. }
+        | QueueRequest::Requeue { payments, .. } => {
             payments.iter().map(|payment| payment.remittance.id.as_str()).collect()
         }
         QueueRequest::SubmitChecked { payment, .. } => vec![&payment.remittance.id],

@@ -76,5 +76,15 @@ define_tagged_enum! {
             /// The number of ids that had failed when that log ended.
             failure_count: u64,
         } = 17,
+        /// A [`QueueRequest::SubmitChecked`] of several payments. It needs format version 9. If a result
+        /// is no replay, the second part of [`Listing::check_version`] has grown by one.
+        SubmitCheckedBulk {
+            /// The payments.
+            payments: Vec<PaymentRequest>,
+            /// With any new id, any other [`Listing::check_version`] causes [`RequestError::CheckOutdated`].
+            check_version: CheckVersion,
+            /// How long to wait for a final status.
+            wait_ms: u32,
+        } = 160,
     }
 }

@@ -1,5 +1,6 @@
 //! Applies the duplicate rule to a payment file, and checks the user's overrides.
 
+mod guard;
 mod history;
 
 use std::collections::{HashMap, HashSet};
@@ -15,6 +16,7 @@ use kupari_node::reports::{
 use kupari_protocol::api::PaymentOptions;
 use kupari_types::text::normalize_text;
 
+pub use self::guard::{CheckVersion, DuplicateGuard};
 use self::history::{HistorySearch, PayeeNumbers};
 use super::Row;
 use super::checks::{RowCheck, check_rows};
@@ -58,6 +60,16 @@ impl FileRow for Entry<'_> {
     }
 }
 
+/// The result of the duplicate check of a file.
+#[derive(Default)]
+pub struct FileCheck {
+    pub duplicates: RowMessages,
+    /// The ids of the payments outside the file that `duplicates` are about.
+    earlier_ids: HashSet<String>,
+    invoice_rows: Vec<(usize, Row)>,
+    criteria: Vec<DuplicateCriterion>,
+}
+
 /// Returns the likely duplicates among the `rows` that the run would pay. `checks` are those of `rows`.
 /// `invoice_rows` has a copy of a row, with its index, for each of several invoices that it pays.
 /// Also returns the groups of rows that divide an invoice.
@@ -67,15 +79,16 @@ pub async fn find_duplicates(
     checks: &[RowCheck],
     invoice_rows: Vec<(usize, Row)>,
     has_stable_ids: bool,
-) -> Result<(RowMessages, InvoiceGroups)> {
+) -> Result<(FileCheck, InvoiceGroups)> {
     use DuplicateCriterion::{Cancelled, Content, Id, Invoice, Reference};
     let mut duplicates = RowMessages::default();
     if !checks.iter().any(RowCheck::is_payable) {
-        return Ok((duplicates, InvoiceGroups::default()));
+        return Ok(Default::default());
     }
     let (invoice_indexes, mut invoice_rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
     let (invoice_checks, _) = check_rows(client, &mut invoice_rows, |_, _| false).await?;
-    let invoice_entries = invoice_indexes.into_iter().zip(invoice_rows.iter().zip(&invoice_checks));
+    let invoice_entries =
+        invoice_indexes.iter().copied().zip(invoice_rows.iter().zip(&invoice_checks));
     let payees = &PayeeNumbers::new(rows);
     let entries = rows.iter().zip(checks).enumerate().chain(invoice_entries);
     let mut entries =
@@ -87,13 +100,7 @@ pub async fn find_duplicates(
     entries.sort_by_key(|&Entry { index, .. }| (checks[index].is_payable(), index));
 
     let mut add_duplicate = |index: usize, criterion, describe_other: &dyn Fn() -> String| {
-        let (line, id, cause) = (rows[index].line, rows[index].id(), describe_criterion(criterion));
-        duplicates.insert(index, || {
-            format!(
-                "line {line} may pay the same invoice as {}; id {id:?} {cause}",
-                describe_other()
-            )
-        });
+        duplicates.insert(index, || describe_duplicate(&rows[index], criterion, &describe_other()));
     };
     let groups = InvoiceGroups::new(&entries);
     let submitted = checks.iter().enumerate().filter_map(|(index, check)| {
@@ -115,16 +122,24 @@ pub async fn find_duplicates(
         !has_stable_ids || ![Reference, Id, Content, Cancelled].contains(criterion)
     });
     entries.retain(|entry| checks[entry.index].is_payable());
-    let mut search = HistorySearch::new(payees, rows, checks, criteria);
+    let mut search = HistorySearch::new(payees, rows, checks, criteria.clone());
+    let mut earlier_ids = HashSet::new();
     search.fetch_matches(client, &entries).await?;
     for Entry { index, row, .. } in entries {
         if let Some((criterion, earlier)) = search.find_match(row) {
+            earlier_ids.insert(earlier.row.id().to_owned());
             add_duplicate(index, criterion, &|| {
                 format!("an earlier payment: {}", earlier.describe())
             });
         }
     }
-    Ok((duplicates, groups))
+    let invoice_rows = invoice_indexes.into_iter().zip(invoice_rows).collect();
+    Ok((FileCheck { duplicates, earlier_ids, invoice_rows, criteria }, groups))
+}
+
+fn describe_duplicate(row: &Row, criterion: DuplicateCriterion, other: &str) -> String {
+    let (line, id, cause) = (row.line, row.id(), describe_criterion(criterion));
+    format!("line {line} may pay the same invoice as {other}; id {id:?} {cause}")
 }
 
 /// Records the size of its group in each new row that divides an invoice, so that an interrupted run
@@ -191,25 +206,39 @@ fn describe_criterion(criterion: DuplicateCriterion) -> &'static str {
     }
 }
 
+/// The rows that the options allow as duplicates.
+#[derive(Default)]
+pub struct Overrides {
+    allows_all: bool,
+    normalized_ids: HashSet<String>,
+}
+
+impl Overrides {
+    fn allows_row(&self, row: &Row) -> bool {
+        self.allows_all || self.normalized_ids.contains(&*normalize_text(row.id()))
+    }
+}
+
 impl DuplicateArgs {
     /// Fails unless the options allow each of `duplicates`.
-    pub fn check_overrides(&self, rows: &[Row], duplicates: &RowMessages) -> Result<()> {
+    pub fn check_overrides(&self, rows: &[Row], duplicates: &RowMessages) -> Result<Overrides> {
         if self.allow_duplicates {
             eprintln!(
                 "warning: --allow-duplicates is deprecated, because it allows every row; name each \
                  row with --allow-duplicate ID, or pass --stable-ids for recurring payments"
             );
-            return Ok(());
+            return Ok(Overrides { allows_all: true, ..Overrides::default() });
         }
         let listed_ids = (self.allow_duplicates_from.as_deref())
             .map(|path| read_text(path).with_context(|| format!("cannot read {}", path.display())))
             .transpose()?
             .unwrap_or_default();
         let ids = self.allow_duplicate.iter().map(String::as_str).chain(listed_ids.lines());
-        let allowed_ids: HashSet<_> = ids.map(|id| normalize_text(id.trim())).collect();
+        let normalized_ids = ids.map(|id| normalize_text(id.trim()).into_owned()).collect();
+        let overrides = Overrides { allows_all: false, normalized_ids };
         let mut refused_rows = (duplicates.iter_indexes().map(|index| &rows[index]))
-            .filter(|row| !allowed_ids.contains(&normalize_text(row.id())));
-        let Some(row @ Row { line, .. }) = refused_rows.next() else { return Ok(()) };
+            .filter(|row| !overrides.allows_row(row));
+        let Some(row @ Row { line, .. }) = refused_rows.next() else { return Ok(overrides) };
         bail!(
             "{} rows, from line {line} on, may pay an invoice twice; nothing was submitted. Delete them, \
              or allow each by its id, as in --allow-duplicate {:?}, or with --allow-duplicates-from FILE. \

@@ -3,13 +3,16 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use kupari_client::api::{
-    Payment, PaymentStatus, Priority, Problem, RefusalReason, Submission, Timestamp, WaitingOn,
+    ErrorCode, Payment, PaymentStatus, Priority, Problem, RefusalReason, Submission, Timestamp,
+    WaitingOn,
 };
 use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
 use super::checks::RowCheck;
+use super::duplicates::DuplicateGuard;
 use super::rollback::{confirm_payments, list_held_ids};
 
 /// Rows per request. It is well below the largest batch, and one request is in progress at a
@@ -124,10 +127,11 @@ pub async fn submit_rows(
     client: &MemberClient,
     rows: &[Row],
     checks: &[RowCheck],
+    guard: &mut DuplicateGuard<'_>,
     wait: Duration,
     should_confirm: bool,
     is_atomic: bool,
-) -> (Vec<Outcome>, Result<(), NodeError>) {
+) -> (Vec<Outcome>, Result<()>) {
     let get_known_outcome = |check| AcceptedRow::from_saved(check).filter(|_| !is_atomic).map(Ok);
     let mut outcomes: Vec<Outcome> = checks.iter().map(get_known_outcome).collect();
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
@@ -145,7 +149,7 @@ pub async fn submit_rows(
         let (has_timed_out, initial_finished_count) =
             (progressed_at.elapsed() >= wait, finished_count);
         let mut has_deferred_row = false;
-        for indexes in unfinished.chunks(chunk_row_count) {
+        for (chunk_index, indexes) in unfinished.chunks(chunk_row_count).enumerate() {
             // One deferred row would make a request use its whole wait. The next pass polls the other rows.
             let now = Some(Timestamp::now());
             has_deferred_row |= indexes.iter().any(|&index| rows[index].process_after > now);
@@ -155,22 +159,36 @@ pub async fn submit_rows(
                 wait.min(CHUNK_WAIT)
             };
             let payments: Vec<_> = indexes.iter().map(|&index| rows[index].to_payment()).collect();
-            let (results, earlier_attempts) = match is_atomic {
-                true => {
-                    client.call_traced(|node| node.submit_atomically(&payments, request_wait)).await
+            let later_indexes = &unfinished[chunk_index * chunk_row_count + indexes.len()..];
+            let mut is_poll = indexes.iter().all(|&index| matches!(outcomes[index], Some(Ok(_))));
+            let results = loop {
+                if !is_poll && let Err(error) = guard.ensure_checked(indexes, later_indexes).await {
+                    return (outcomes, Err(error));
                 }
-                false => {
-                    client.call_traced(|node| node.submit_payments(&payments, request_wait)).await
+                let version = guard.get_version();
+                let (results, earlier_attempts) = client
+                    .call_traced(|node| {
+                        node.submit_checked(&payments, request_wait, is_atomic, version)
+                    })
+                    .await;
+                if earlier_attempts == EarlierAttempts::PossiblyExecuted {
+                    for &index in indexes {
+                        is_in_doubt[index] = true;
+                        outcomes[index].take_if(|result| result.is_err());
+                    }
                 }
+                if !results.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::CheckOutdated)) {
+                    break results;
+                } else if let Err(error) = guard.record_conflict() {
+                    return (outcomes, Err(error));
+                }
+                is_poll = false;
             };
-            if earlier_attempts == EarlierAttempts::PossiblyExecuted {
-                for &index in indexes {
-                    is_in_doubt[index] = true;
-                    outcomes[index].take_if(|result| result.is_err());
-                }
-            }
             let results = match results {
-                Ok(results) => results,
+                Ok((results, version)) => {
+                    guard.record_response(version);
+                    results
+                }
                 // The member has rejected the atomic request whole, and has seen no other.
                 Err(NodeError::Api(problem))
                     if is_atomic
@@ -180,7 +198,7 @@ pub async fn submit_rows(
                 {
                     return (vec![Some(Err(Rc::new(problem))); rows.len()], Ok(()));
                 }
-                Err(error) => return (outcomes, Err(error)),
+                Err(error) => return (outcomes, Err(error.into())),
             };
             let held_ids = if should_confirm { list_held_ids(&results) } else { Vec::new() };
             for (&index, result) in indexes.iter().zip(results) {
@@ -203,7 +221,7 @@ pub async fn submit_rows(
                 }
             }
             if let Err(error) = confirm_payments(client, &held_ids).await {
-                return (outcomes, Err(error));
+                return (outcomes, Err(error.into()));
             }
             if printed_at.elapsed() >= PROGRESS_INTERVAL {
                 printed_at = Instant::now();

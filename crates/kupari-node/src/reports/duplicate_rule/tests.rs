@@ -13,6 +13,7 @@ fn parse_fields<'a>(default_id: &'a str, text: &'a str) -> PaymentFields<'a> {
         amount: values.get("amount").map_or(100, |text| text.parse().unwrap()),
         id: values.get("id").unwrap_or(&default_id),
         texts: kupari_types::REMITTANCE_TEXTS.map(|(name, _)| *values.get(name).unwrap_or(&"")),
+        refunded_sequence: values.get("refund_of").map(|text| text.parse().unwrap()),
     }
 }
 
@@ -128,6 +129,15 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("id=2027-01-02;memo=run 1", "id=2027-01-09;memo=run 2", None, None),
     ("id=2027-01-02;invoice=7", "id=1001;invoice=8", None, None),
     ("", "amount=5", None, None),
+    ("reference=1232", "reference=1232.0", Some(Reference), Some(Reference)),
+    ("shipment=S1;leg=2", "shipment=S1;leg=2.0", Some(Shipment), Some(Shipment)),
+    ("invoice=57114,00", "invoice=57115,00", None, None),
+    ("reference=Invoice 5509 12 pallets", "reference=Invoice 5509", Some(Invoice), Some(Invoice)),
+    ("refund_of=7", "refund_of=7;reference=Damage", Some(Reference), Some(Reference)),
+    ("refund_of=7", "refund_of=7;amount=5", None, None),
+    ("refund_of=7", "refund_of=8", None, None),
+    ("refund_of=7;reference=Damage", "refund_of=8;reference=Damage", None, None),
+    ("refund_of=7;reference=Damage", "reference=Damage", Some(Reference), Some(Reference)),
 ];
 
 #[test]
@@ -141,6 +151,173 @@ fn labelled_pairs_match_in_both_orders() {
                 (in_history.map(|probe| probe.criterion), in_file.get(&1).map(|found| found.0)),
                 (expected_in_history, expected_in_file),
                 "{earlier:?}, then {new:?}"
+            );
+        }
+    }
+}
+
+/// Returns the `pairs` whose verdict is not `expected` in some order, in the history or in one file.
+fn find_wrong_verdicts(pairs: &[(String, String)], expected: bool) -> Vec<String> {
+    let is_wrong = |(left, right): &&(String, String)| {
+        let (left, right) = (parse_fields("left", left), parse_fields("right", right));
+        [(left, right), (right, left)].into_iter().any(|(earlier, new)| {
+            let in_history = match_history(earlier, PaymentStatus::Saved, new).is_some();
+            let in_file = !find_file_duplicates(&[(0, earlier), (1, new)]).is_empty();
+            (in_history, in_file) != (expected, expected)
+        })
+    };
+    Vec::from_iter(pairs.iter().filter(is_wrong).map(|pair| format!("{pair:?}")))
+}
+
+/// Lists each of `texts` in each of `fields`.
+fn list_forms(fields: &[&str], texts: &[&str]) -> Vec<String> {
+    let list_field = |field| texts.iter().map(move |text| format!("{field}={text}"));
+    Vec::from_iter(fields.iter().flat_map(list_field))
+}
+
+fn list_pairs(left: &[String], right: &[String], suffix: &str) -> Vec<(String, String)> {
+    let pair_with = |left: &String| {
+        Vec::from_iter(right.iter().map(|right| (left.clone(), format!("{right}{suffix}"))))
+    };
+    Vec::from_iter(left.iter().flat_map(pair_with))
+}
+
+fn list_single_forms() -> Vec<String> {
+    let labelled = [
+        "Invoice 5509",
+        "Invoice No.5509",
+        "Invoice no: 5509",
+        "Invoice #5509",
+        "Inv. 5509",
+        "INV-5509",
+        "Rechnung-5509",
+        "Rechnungsnr. 5509",
+        "Rg.Nr.5509",
+        "Lasku nro 5509",
+        "Facture n° 5509",
+        "INV-5509 (reminder)",
+        "INV-5509 copy",
+        "Invoice 5509.0",
+    ];
+    let sentences = [
+        "Invoice 5509, 12 pallets",
+        "Invoice 5509 / 04.01.2026",
+        "Invoice 5509 of 4 January 2026",
+        "Invoice 5509, EUR 1,250.00",
+        "Your invoice 5509",
+        "Freight invoice 5509, thank you.",
+        "Payment of INV-5509.",
+    ];
+    let numbers =
+        ["5509", "05509", "5509.00", "5509,00", "5,509.00", "No.5509", "Nr.5509", "#5509"];
+    [
+        list_forms(&["invoice", "reference", "memo"], &labelled),
+        list_forms(&["reference", "memo"], &sentences),
+        list_forms(&["invoice"], &numbers),
+    ]
+    .concat()
+}
+
+fn list_list_forms() -> Vec<String> {
+    let lists = [
+        "Invoices 5508, 5509",
+        "Invoices 5509 and 5510",
+        "Invoices 5508 5509",
+        "Invoices 5508,5509",
+        "Invoices 998, 5509, 10001",
+        "Invoices 5507-5511",
+        "Invoices 5507 to 5511",
+        "Invoice 5508 + 5509",
+        "Invoice 5508, invoice 5509",
+        "Rechnungen 5508 und 5509",
+        "Your invoices 5508 & 5509, thanks",
+        "INV-5508, INV-5509",
+        "INV-5508/INV-5509",
+        "INV-5508 INV-5509",
+        "INV-5508, 5509",
+        "5508, 5509",
+        "5508/5509",
+        "5508 5509",
+    ];
+    list_forms(&["invoice", "reference", "memo"], &lists)
+}
+
+#[test]
+fn every_form_of_an_invoice_matches_every_other() {
+    let singles = list_single_forms();
+    assert_eq!(find_wrong_verdicts(&list_pairs(&singles, &singles, ""), true), [""; 0]);
+}
+
+#[test]
+fn listed_invoice_matches_at_any_amount() {
+    let lists = list_list_forms();
+    let others =
+        [list_single_forms(), lists.clone(), list_forms(&["reference"], &["5509"])].concat();
+    let mut pairs = list_pairs(&lists, &others, ";amount=5");
+    let series_lists = ["A-73 A-74", "A-73/A-74", "A-73 and A-74", "A-74, A-100", "A 73, A 74"];
+    let fields = ["invoice", "reference", "memo"];
+    let singles = list_forms(&fields, &["A-74", "Invoice A-74", "Invoice 74"]);
+    pairs.extend(list_pairs(&list_forms(&fields, &series_lists), &singles, ";amount=5"));
+    assert_eq!(find_wrong_verdicts(&pairs, true), [""; 0]);
+}
+
+#[test]
+fn other_invoice_in_the_same_form_does_not_match() {
+    let forms = [list_single_forms(), list_list_forms()].concat();
+    let change_numbers = |form: &String| {
+        form.replace("55", "77")
+            .replace("5,5", "7,7")
+            .replace("998", "997")
+            .replace("10001", "10002")
+    };
+    let others = Vec::from_iter(forms.iter().map(change_numbers));
+    assert_eq!(find_wrong_verdicts(&list_pairs(&forms, &others, ""), false), [""; 0]);
+}
+
+#[test]
+fn weekly_fee_does_not_match() {
+    let create_pair = |form: &str| (form.replace('*', "3"), form.replace('*', "4"));
+    let mut forms = Vec::from_iter(
+        list_forms(
+            &["reference", "memo"],
+            &[
+                "Shuttle",
+                "Shuttle week * 2027",
+                "TRK-12, TRK-14",
+                "Trucks 1042, 1043",
+                "Customer 123456",
+                "Freight invoice 12 pallets",
+                "Invoice 2027 week *",
+                "Weekly invoice 2027",
+                "Invoice date 04.01.2027",
+                "INVOICE FOR 12 PALLETS",
+                "Invoice 50% deposit",
+                "RF18 5390 0754 7034",
+            ],
+        )
+        .into_iter()
+        .map(|form| format!("{form};shipment=S*")),
+    );
+    let invoices = ["K-100 week *", "2027 00*", "2027/203*", "RE 2027 / *", "4711/000*", "100,10*"];
+    forms.extend(list_forms(&["invoice"], &invoices));
+    forms.push("invoice=A-*;reference=Collective invoice 2027-01".to_owned());
+    let pairs = Vec::from_iter(forms.iter().map(|form| create_pair(form)));
+    assert_eq!(find_wrong_verdicts(&pairs, false), [""; 0]);
+}
+
+#[test]
+fn any_text_is_parsed_without_a_panic() {
+    let tokens =
+        ["Invoices", "No.", "ä", "A", "1", "20", "99", "0", " ", " ", ",", "/", "-", ".", "º", "–"];
+    for seed in 0u64..20_000 {
+        let hash = xxh3_64(&seed.to_le_bytes());
+        let text =
+            String::from_iter((0..12).map(|index| tokens[(hash >> (4 * index)) as usize & 15]));
+        for texts in [[&text, "", "", "", ""], ["", "", &text, "", ""]] {
+            let invoices = extract_invoices(texts);
+            assert!(
+                invoices.single_invoices.iter().all(|invoice| text.contains(invoice)),
+                "{text}"
             );
         }
     }

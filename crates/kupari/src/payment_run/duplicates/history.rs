@@ -27,7 +27,8 @@ impl<'a> PayeeNumbers<'a> {
     /// `row` must have the payee of one of the rows.
     pub fn get_fields<'r>(&self, row: &'r Row) -> PaymentFields<'r> {
         let (id, texts) = (row.id(), row.list_texts());
-        PaymentFields { payee: self.0[row.payee()], amount: row.amount_minor, id, texts }
+        let (payee, amount) = (self.0[row.payee()], row.amount_minor);
+        PaymentFields { payee, amount, id, texts, refunded_sequence: None }
     }
 }
 
@@ -35,6 +36,8 @@ pub struct HistorySearch<'a> {
     payees: &'a PayeeNumbers<'a>,
     /// The file's submitted rows, by the member's spelling of their ids.
     own_ids: HashSet<&'a str>,
+    /// The rows that may have been submitted since, by id.
+    new_rows: HashMap<&'a str, &'a Row>,
     criteria: Vec<DuplicateCriterion>,
     matches: FingerprintMap<Rc<EarlierPayment>>,
     now_ms: u64,
@@ -56,10 +59,16 @@ impl<'a> HistorySearch<'a> {
         Self {
             payees,
             own_ids,
+            new_rows: HashMap::new(),
             criteria,
             matches: FingerprintMap::default(),
             now_ms: read_unix_time_ms(),
         }
+    }
+
+    /// Also treats a payment as a row of the file if it has the id and the content of one of `rows`.
+    pub fn exclude_new_rows(&mut self, rows: &'a [Row]) {
+        self.new_rows.extend(rows.iter().map(|row| (row.id(), row)));
     }
 
     /// Returns a fetched payment that `row` repeats.
@@ -145,7 +154,12 @@ impl<'a> HistorySearch<'a> {
     /// Records `payment` as the match of those `fingerprints` that it has, unless it is a row of the file.
     fn add_payment(&mut self, payment: Rc<EarlierPayment>, fingerprints: &FingerprintMap<()>) {
         let EarlierPayment { row, status, may_be_paid, .. } = &*payment;
-        if !self.payees.0.contains_key(row.payee()) || self.own_ids.contains(row.id()) {
+        let is_new_row = self.new_rows.get(row.id()).is_some_and(|own| {
+            (own.payee(), own.amount_minor, own.list_texts())
+                == (row.payee(), row.amount_minor, row.list_texts())
+        });
+        if !self.payees.0.contains_key(row.payee()) || self.own_ids.contains(row.id()) || is_new_row
+        {
             return;
         }
         for recorded in self.payees.get_fields(row).list_fingerprints(
