@@ -95,23 +95,29 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     let format_time = |time: Timestamp| format_timestamp(time).to_string();
     let summary = &period.summary;
     let (number, currency) = (summary.number, summary.currency);
-    let create_balance_row = |kind, reference: String, balance: u128, time: Option<Timestamp>| {
-        (
-            number,
-            kind,
-            ["", "", "", ""],
-            reference,
-            "",
-            format_decimal(balance),
-            "",
-            time.map(format_time),
-            [""; 4],
-            currency,
-        )
-    };
+    let create_balance_row =
+        |number: u64, kind, reference: String, balance: u128, time: Option<Timestamp>| {
+            (
+                number,
+                kind,
+                ["", "", "", ""],
+                reference,
+                "",
+                format_decimal(balance),
+                "",
+                time.map(format_time),
+                [""; 4],
+                currency,
+            )
+        };
     writer.write_record(CSV_COLUMNS)?;
-    let opening =
-        create_balance_row("opening", String::new(), summary.opening_minor, summary.opened_at);
+    let opening = create_balance_row(
+        period.get_opening_number(),
+        "opening",
+        String::new(),
+        summary.opening_minor,
+        summary.opened_at,
+    );
     writer.serialize(opening)?;
     let counts = period.write_entries(view, |entry, EntryId { statement, .. }| {
         Ok(writer.serialize((
@@ -130,6 +136,12 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
         ))?)
     })?;
     let (reference, time) = (describe_closing(period, counts), Some(summary.settled_at));
-    writer.serialize(create_balance_row("closing", reference, summary.closing_minor, time))?;
+    writer.serialize(create_balance_row(
+        number,
+        "closing",
+        reference,
+        summary.closing_minor,
+        time,
+    ))?;
     writer.flush()
 }

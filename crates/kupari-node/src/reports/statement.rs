@@ -13,6 +13,7 @@
 mod payments;
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -25,7 +26,8 @@ use kupari_protocol::api::{Listing, Statement, StatementId};
 use kupari_types::ledger::{SettledAccount, SettledPair};
 use kupari_types::{AccountId, AccountMap, Membership};
 
-use super::{IndexView, ReportError};
+use self::payments::PartPayments;
+use super::{IndexView, ReportError, Row};
 use crate::clock::to_timestamp;
 
 /// The part of one member's payments that one settlement adds to its predecessor.
@@ -141,6 +143,11 @@ impl Period {
         Self { roll_up: Some(roll_up), parts, ..self }
     }
 
+    /// Returns the number of the statement that has the opening balance.
+    pub(super) fn get_opening_number(&self) -> u64 {
+        self.parts[0].get_id().number
+    }
+
     pub(super) fn is_incomplete(&self) -> bool {
         self.roll_up.as_ref().is_some_and(|roll_up| !roll_up.is_complete())
     }
@@ -189,8 +196,8 @@ impl Period {
         Ok(())
     }
 
-    /// Passes each entry to `write_entry`, in one scan of the period's part of `view`. The entries of
-    /// each of `parts` are those of its own export, in the same order.
+    /// Passes each entry to `write_entry`, statement by statement. The entries of each of `parts` are
+    /// those of its own export, in the same order and with the same balances.
     pub(super) fn write_entries(
         &self,
         view: &IndexView,
@@ -212,38 +219,9 @@ impl Period {
         };
         let balance = self.summary.opening_minor as i128;
         let mut writer = EntryWriter { membership: &self.membership, balance, write_entry };
-        let ledger = self.membership.config.ledger_payee();
-        let summaries = self.parts.iter().map(|part| summarize_statement(&self.membership, part));
-        for (part_index, summary) in summaries.clone().enumerate() {
-            let amount = summary.deposited_minor;
-            writer.write_sum(
-                part_index,
-                EntryKind::Deposit,
-                Direction::Incoming,
-                ledger,
-                amount,
-            )?;
-        }
-
-        let remainders = self.write_payments(view, &mut writer)?;
-        for (part_index, (summary, remainders)) in summaries.zip(remainders).enumerate() {
-            for (counterparty, amounts) in remainders.iter() {
-                for (direction, amount) in
-                    [Direction::Incoming, Direction::Outgoing].into_iter().zip(*amounts)
-                {
-                    let kind = EntryKind::Undetailed;
-                    writer.write_sum(part_index, kind, direction, counterparty, amount.into())?;
-                }
-            }
-            for (kind, direction, amount) in [
-                (EntryKind::Release, Direction::Outgoing, summary.released_minor),
-                (EntryKind::Bond, Direction::Incoming, summary.slashed_minor),
-                (EntryKind::Penalty, Direction::Outgoing, summary.slashed_minor),
-                (EntryKind::Reward, Direction::Incoming, summary.rewarded_minor),
-                (EntryKind::RewardLock, Direction::Outgoing, summary.rewarded_minor),
-            ] {
-                writer.write_sum(part_index, kind, direction, ledger, amount)?;
-            }
+        let mut buffered_parts = VecDeque::new();
+        for part_index in 0..self.parts.len() {
+            self.write_part(view, part_index, &mut buffered_parts, &mut writer)?;
         }
         if writer.balance != self.summary.closing_minor as i128 {
             return Err(io::Error::other("the entries do not add up to the closing balance"));
@@ -251,34 +229,32 @@ impl Period {
         Ok(counts)
     }
 
-    /// Writes the period's payments whose details are in `view`. Returns, by part and counterparty,
-    /// the certified incoming and outgoing sums that they leave unexplained.
-    fn write_payments(
+    /// Writes the entries of one of `parts`. `buffered_parts` has the payments of this and of the next
+    /// parts, as far as an earlier scan of `view` has kept them.
+    fn write_part(
         &self,
         view: &IndexView,
+        part_index: usize,
+        buffered_parts: &mut VecDeque<PartPayments>,
         writer: &mut EntryWriter<'_, impl FnMut(usize, StatementEntry<'_>) -> io::Result<()>>,
-    ) -> io::Result<Vec<AccountMap<[u64; 2]>>> {
-        let compute_sums = |(counterparty, opening, closing): (_, SettledPair, &SettledPair)| {
-            (
-                counterparty,
-                [
-                    closing.received.saturating_sub(opening.received),
-                    closing.sent.saturating_sub(opening.sent),
-                ],
-            )
-        };
-        let list_sums = |part| AccountMap::from_iter(iter_pairs(part).map(compute_sums));
-        let mut remainders = Vec::from_iter(self.parts.iter().map(list_sums));
-        self.scan_payments(view, |sequence, row| {
+    ) -> io::Result<()> {
+        let (part, ledger) = (&self.parts[part_index], self.membership.config.ledger_payee());
+        let summary = summarize_statement(&self.membership, part);
+        let deposited = summary.deposited_minor;
+        writer.write_sum(part_index, EntryKind::Deposit, Direction::Incoming, ledger, deposited)?;
+        // By counterparty, the certified incoming and outgoing sums that no payment has explained yet.
+        let mut remainders =
+            AccountMap::from_iter(iter_pairs(part).map(|(id, opening, closing)| {
+                let received = closing.received.saturating_sub(opening.received);
+                (id, [received, closing.sent.saturating_sub(opening.sent)])
+            }));
+        let mut write_payment = |sequence, row: Row<'_>| {
             let is_outgoing = row.direction == Direction::Outgoing;
-            let payer = if is_outgoing { self.member } else { row.counterparty };
-            let part_index = self.parts[..self.parts.len() - 1]
-                .partition_point(|part| part.get_sequences(payer).end <= sequence);
-            let remainder = &mut remainders[part_index][row.counterparty][usize::from(is_outgoing)];
+            let remainder = &mut remainders[row.counterparty][usize::from(is_outgoing)];
             *remainder = remainder
                 .checked_sub(row.amount)
                 .ok_or_else(|| io::Error::other("the history's payments exceed a settled total"))?;
-            let is_withdrawal = row.counterparty == self.membership.config.ledger_payee();
+            let is_withdrawal = row.counterparty == ledger;
             let kind = if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
             let remittance = row.remittance.as_deref();
             let entry =
@@ -294,8 +270,31 @@ impl Period {
                     ..entry
                 },
             )
-        })?;
-        Ok(remainders)
+        };
+        match buffered_parts.pop_front() {
+            Some(rows) => {
+                rows.into_iter().try_for_each(|(sequence, row)| write_payment(sequence, row))?
+            }
+            None => *buffered_parts = self.scan_part(view, part_index, write_payment)?,
+        }
+        for (counterparty, amounts) in remainders.iter() {
+            for (direction, amount) in
+                [Direction::Incoming, Direction::Outgoing].into_iter().zip(*amounts)
+            {
+                let kind = EntryKind::Undetailed;
+                writer.write_sum(part_index, kind, direction, counterparty, amount.into())?;
+            }
+        }
+        for (kind, direction, amount) in [
+            (EntryKind::Release, Direction::Outgoing, summary.released_minor),
+            (EntryKind::Bond, Direction::Incoming, summary.slashed_minor),
+            (EntryKind::Penalty, Direction::Outgoing, summary.slashed_minor),
+            (EntryKind::Reward, Direction::Incoming, summary.rewarded_minor),
+            (EntryKind::RewardLock, Direction::Outgoing, summary.rewarded_minor),
+        ] {
+            writer.write_sum(part_index, kind, direction, ledger, amount)?;
+        }
+        Ok(())
     }
 }
 
