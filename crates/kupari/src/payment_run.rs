@@ -24,8 +24,8 @@ use self::checks::{RowCheck, check_rows};
 use self::duplicates::{CheckVersion, DuplicateArgs, DuplicateGuard, Overrides, find_duplicates};
 use self::messages::print_messages;
 use self::preview::Preview;
-pub use self::results::read_unpaid_ids;
 use self::results::{ResultFile, Summary};
+pub use self::results::{format_payer, read_unpaid_ids};
 pub use self::submit::{Accepted, interpret_replayed};
 
 const RESULT_EXTENSION: &str = "result.csv";
@@ -85,7 +85,9 @@ pub async fn execute_run(
     let text = read_bytes(path)
         .and_then(|bytes| decode_file(bytes, args.encoding))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    let Status { member: payer, currency, node, .. } = client.call(NodeClient::get_status).await?;
+    let status = client.call(NodeClient::get_status).await?;
+    let result_payer = format_payer(&status);
+    let Status { member: payer, currency, node, .. } = status;
     if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
         bail!(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
@@ -143,7 +145,7 @@ pub async fn execute_run(
             true => result_path.clone(),
             false => path.with_extension(RESULT_EXTENSION),
         };
-        reject_rolled_back_rows(&rows, &checks, &earlier_path, result_encoding)?;
+        reject_rolled_back_rows(&rows, &checks, &earlier_path, result_encoding, &result_payer)?;
     }
     let available = client.call(NodeClient::get_balance).await?.available_minor;
     if preview.new_minor > available {
@@ -185,7 +187,7 @@ pub async fn execute_run(
         args.atomic,
     )
     .await;
-    let write_result = result_file.write_rows(&rows, &outcomes);
+    let write_result = result_file.write_rows(&result_payer, &rows, &outcomes);
     let summary = Summary::new(&rows, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });
     submit_result.context("the run stopped; repeat the command, which cannot pay a row twice")?;
@@ -212,9 +214,10 @@ fn reject_rolled_back_rows(
     checks: &[RowCheck],
     result_path: &Path,
     encoding: &'static Encoding,
+    payer: &str,
 ) -> Result<()> {
-    let unpaid_ids = read_unpaid_ids(result_path, encoding)
-        .with_context(|| format!("cannot read the earlier results in {}", result_path.display()))?;
+    let unpaid_ids = read_unpaid_ids(result_path, encoding, payer)
+        .with_context(|| format!("cannot use the earlier results in {}", result_path.display()))?;
     let errors = rollback::describe_rolled_back_rows(rows, checks, &unpaid_ids);
     errors.print("error");
     ensure!(

@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{ListedPayment, PaymentQuery, WaitingOn};
 use kupari_client::spreadsheet::escape_formulas;
+use kupari_client::{MemberClient, NodeClient};
 use kupari_types::text::normalize_text;
 use serde_json::json;
 
 use super::pay::print_submission;
 use crate::atomic_request::{confirm_total, list_payments, print_row};
 use crate::connection::ConnectionArgs;
-use crate::payment_run::{Accepted, read_unpaid_ids};
+use crate::payment_run::{Accepted, format_payer, read_unpaid_ids};
 
 /// With the longest ids, a request stays below nginx's default limit of 1 MiB, unless it has a larger
 /// atomic request, whose submission was larger still.
@@ -62,8 +62,9 @@ pub async fn run(args: Args) -> Result<()> {
 /// The file supplies only the ids. The payees and amounts that the approver sees are the member's.
 async fn approve_run(args: &Args, client: &MemberClient, path: &Path) -> Result<()> {
     ensure!(path.is_file(), "--result-file {} is not a file", path.display());
-    let run_ids = read_unpaid_ids(path, encoding_rs::UTF_8)
-        .with_context(|| format!("cannot read {}", path.display()))?;
+    let payer = format_payer(&client.call(NodeClient::get_status).await?);
+    let run_ids = read_unpaid_ids(path, encoding_rs::UTF_8, &payer)
+        .with_context(|| format!("cannot use {}", path.display()))?;
     let query = PaymentQuery { waiting_on: Some(WaitingOn::Approval), ..PaymentQuery::default() };
     let waiting = list_payments(client, query).await?.into_iter();
     let waiting = waiting.filter_map(|payment| Some((payment.id.clone()?, payment)));

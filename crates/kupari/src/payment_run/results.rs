@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::{PaymentStatus, RefusalReason, WaitingOn};
+use kupari_client::api::{PaymentStatus, RefusalReason, Status, WaitingOn};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
 use kupari_types::text::normalize_text;
@@ -20,14 +20,36 @@ use super::Row;
 use super::submit::{AcceptedRow, Outcome};
 use crate::output_file::OutputFile;
 
-const HEADER: [&str; 9] =
-    ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
+const HEADER: [&str; 10] = [
+    "line",
+    "id",
+    "payee",
+    "amount",
+    "reference",
+    "status",
+    "sequence",
+    "replayed",
+    "detail",
+    "payer",
+];
+/// Enough to tell networks apart.
+const NETWORK_ID_CHAR_COUNT: usize = 12;
 /// The status of a row that no node has answered.
 const UNKNOWN_STATUS: &str = "unknown";
 
+/// Returns the value of the column `payer`, which identifies the member and its network.
+pub fn format_payer(status: &Status) -> String {
+    format!("{}@{:.NETWORK_ID_CHAR_COUNT$}", status.member, status.network_id)
+}
+
 /// Returns the ids, escaped and normalized, that the result file at `path` shows as accepted and not saved.
 /// A spreadsheet may have saved that file again, in `encoding`. Any other file has no ids.
-pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
+/// Fails if such a row names another member or network than `payer`, a result of [`format_payer`].
+pub fn read_unpaid_ids(
+    path: &Path,
+    encoding: &'static Encoding,
+    payer: &str,
+) -> Result<HashSet<String>> {
     let is_file = path.try_exists()? && path.metadata()?.is_file();
     let text = if is_file { decode_text(read_bytes(path)?, encoding)? } else { String::new() };
     let is_unpaid = |text: &str| text.parse().is_ok_and(|status: PaymentStatus| !status.is_saved());
@@ -37,7 +59,15 @@ pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashS
         let Some(header) = records.next() else { continue };
         let find_column = |name| header.iter_fields().position(|field| field == name);
         let Some((id, status)) = find_column("id").zip(find_column("status")) else { continue };
+        let payer_index = find_column("payer");
         for record in records.filter(|record| is_unpaid(record.get_field(status))) {
+            // Earlier releases did not write the column.
+            let other = payer_index.map_or("", |index| record.get_field(index));
+            ensure!(
+                other.is_empty() || other == payer,
+                "it has unpaid rows of another member or network, {other}, and this is {payer}; \
+                 pass another --result-file"
+            );
             ids.insert(normalize_text(record.get_field(id)).into_owned());
         }
     }
@@ -62,12 +92,12 @@ impl ResultFile {
             .with_context(|| format!("cannot create {}", path.display()))
     }
 
-    pub fn write_rows(self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
-        Self::write_csv(self.0.as_file(), rows, outcomes)?;
+    pub fn write_rows(self, payer: &str, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+        Self::write_csv(self.0.as_file(), payer, rows, outcomes)?;
         Ok(self.0.commit()?)
     }
 
-    fn write_csv(mut file: &File, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+    fn write_csv(mut file: &File, payer: &str, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
         file.write_all(BYTE_ORDER_MARK.as_bytes())?;
         let mut writer = csv::Writer::from_writer(file);
         writer.write_record(HEADER)?;
@@ -86,7 +116,7 @@ impl ResultFile {
             let amount = format_decimal(row.amount_minor);
             let detail = detail.as_deref().map(escape_formulas);
             writer.serialize((
-                row.line, id, payee, amount, reference, status, sequence, replayed, detail,
+                row.line, id, payee, amount, reference, status, sequence, replayed, detail, payer,
             ))?;
         }
         Ok(writer.flush()?)
@@ -235,10 +265,10 @@ mod tests {
         std::fs::write(&path, "id,status\n".to_owned() + &"leg-1,cancelled\n".repeat(100))?;
         let file = ResultFile::create(&path, &input_path)?;
         assert_eq!(
-            read_unpaid_ids(&path, encoding_rs::UTF_8)?,
+            read_unpaid_ids(&path, encoding_rs::UTF_8, "a@1")?,
             HashSet::from(["leg-1".to_owned()])
         );
-        file.write_rows(&[], &[])?;
+        file.write_rows("a@1", &[], &[])?;
         assert_eq!(kupari_files::table::read_text(&path)?.trim_end(), HEADER.join(","));
         Ok(())
     }

@@ -53,6 +53,11 @@ async fn file_is_validated_whole_and_paid_once_however_it_is_saved() {
     }
 }
 
+/// Returns the rows of a result file of member 0, without the column `payer`.
+fn list_result_rows(results: &str) -> Vec<&str> {
+    results.lines().skip(1).map(|line| line.rsplit_once(",member-0@").unwrap().0).collect()
+}
+
 #[tokio::test]
 async fn result_file_gives_each_row_its_status() {
     let cluster = Cluster::start(4).await;
@@ -73,7 +78,7 @@ async fn result_file_gives_each_row_its_status() {
         "3,large,member-1,99999999.00,,refused,,false,insufficient_funds",
         "4,small,member-2,3.00,'=1+1,saved,2,false,",
     ];
-    assert_eq!(results.lines().skip(1).collect::<Vec<_>>(), expected);
+    assert_eq!(list_result_rows(&results), expected);
 }
 
 const PAIN_FILE: &str = include_str!("../../../../../docs/examples/pain.001.001.09.xml");
@@ -204,6 +209,6 @@ async fn rows_of_an_interrupted_request_are_not_reported_as_submitted_before() {
         "{summary}"
     );
     let results = fs::read_to_string(path.with_extension("result.csv")).unwrap();
-    assert_eq!(results.lines().nth(1), Some("2,a,member-1,1.00,,saved,1,,"));
+    assert_eq!(list_result_rows(&results)[0], "2,a,member-1,1.00,,saved,1,,");
     assert_eq!(get_spent_amount(&cluster).await, 300);
 }
