@@ -1,6 +1,7 @@
 /** @file The client of the node that served this page. */
 
 /** @import { Problem } from "./types.js" */
+import { formatAmount } from "./amount.js";
 
 /** Exceeds every `wait` that the console uses, plus the node's own timeout of 10 s. */
 const RESPONSE_TIMEOUT_MS = 20_000;
@@ -26,13 +27,40 @@ const ERROR_TEXTS = {
   unauthenticated:
     "This token is not valid. Check that you copied all of it, or ask your administrator for a new one.",
   insufficient_scope: "Your token does not allow this. Ask your administrator for one that does.",
-  limit_exceeded: "Your token's limits do not allow this amount or payee. Ask your administrator.",
-  refund_exceeded: "Together with earlier refunds, this exceeds the payment that it returns.",
   self_approval: "You submitted this payment, so somebody else must approve it.",
   overloaded: "The server is busy. Try again in a moment.",
   rate_limited: "The server is busy. Try again in a moment.",
   not_cancellable: "This payment is no longer waiting, so it cannot be cancelled.",
 };
+
+/**
+ * Returns the minor units that the detail of `limit_exceeded` or `refund_exceeded` names as allowed.
+ * @param {ApiError} error
+ */
+export function findAllowedAmount({ message }) {
+  return /, which is (\d+)$/.exec(message)?.[1];
+}
+
+/** @param {unknown} error */
+export function isDailyLimitError(error) {
+  return error instanceof ApiError && /max_daily_minor leaves, which is \d+$/.test(error.message);
+}
+
+/** @param {ApiError} error */
+function describeLimit(error) {
+  const amountMinor = findAllowedAmount(error);
+  const amount = amountMinor && formatAmount(amountMinor);
+  if (error.code === "refund_exceeded") {
+    return amountMinor === "0"
+      ? "That payment has been refunded in full."
+      : `This exceeds what is left to refund of that payment${amount ? `, which is ${amount}` : ""}.`;
+  }
+  if (isDailyLimitError(error)) {
+    return `Your token's daily limit leaves only ${amount}. It counts your payments of the last 24 hours.`;
+  }
+  const subject = amount ? `more than ${amount} in one payment` : "this payee";
+  return `Your token's limits do not allow ${subject}. Ask your administrator.`;
+}
 
 /** @param {unknown} error */
 export function describeError(error) {
@@ -42,6 +70,9 @@ export function describeError(error) {
   const { code, message } = error;
   if (code === "not_ready") {
     return `Your firm's servers cannot answer right now. Try again in a moment. If this lasts, tell your administrator: ${message}.`;
+  }
+  if (code === "limit_exceeded" || code === "refund_exceeded") {
+    return describeLimit(error);
   }
   return ERROR_TEXTS[code] ?? `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }
@@ -101,13 +132,15 @@ export class ApiClient {
    * Yields the chunks of a response. The request ends when the caller stops iterating.
    * @param {string} path
    * @param {Record<string, string>} query
+   * @param {(headers: Headers) => void} [onHeaders]
    */
-  async *streamBody(path, query) {
+  async *streamBody(path, query, onHeaders) {
     const controller = new AbortController();
     const startTimer = () => setTimeout(() => controller.abort(), STALL_TIMEOUT_MS);
     let timer = startTimer();
     try {
-      const { body } = await this.#sendRequest(path, query, { signal: controller.signal });
+      const { body, headers } = await this.#sendRequest(path, query, { signal: controller.signal });
+      onHeaders?.(headers);
       const reader = body?.getReader();
       for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
         clearTimeout(timer);

@@ -52,6 +52,14 @@ const MISSING_DETAILS_TEXT =
 /** Marks the expired payment with which a dismissal uses up an id. */
 export const DISMISSAL_MEMO = "Dismissed in the console";
 
+/**
+ * Returns whether the member has yet to compare the queued `payment` with its funds.
+ * @param {AcceptedPayment} payment
+ */
+function mayLackFunds({ waiting_on }) {
+  return ["funds", "earlier_payment", "quorum"].includes(waiting_on ?? "");
+}
+
 /** @param {AcceptedPayment} payment */
 function describeStatus(payment) {
   const { status, waiting_on, refusal_reason } = payment;
@@ -62,6 +70,10 @@ function describeStatus(payment) {
     const outcome = payment.on_insufficient_funds === "refuse" ? "is refused" : "is not paid";
     const meaning = `Unless funds arrive first, it ${outcome} when its time comes.`;
     return { label: "scheduled", tone: "warning", meaning };
+  }
+  if (status === "queued" && payment.on_insufficient_funds === "refuse" && mayLackFunds(payment)) {
+    const meaning = "Not paid yet. It is refused if funds are missing when its turn comes.";
+    return { ...STATUSES[status], meaning };
   }
   return { ...STATUSES[status], ...CAUSES[waiting_on ?? refusal_reason ?? ""] };
 }

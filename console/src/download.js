@@ -59,13 +59,20 @@ async function collectFile(chunks, format, onProgress) {
 /**
  * @param {ApiClient} client
  * @param {string} path
- * @param {string} fileName
+ * @param {string} baseName
  * @param {FileFormat} format
  */
-async function downloadFile(client, path, fileName, format) {
+async function downloadFile(client, path, baseName, format) {
+  let fileName = `${baseName}.${format.extension}`;
+  // Only the node knows whether the ledger has passed the end of a period.
+  const chunks = client.streamBody(path, format.query, (headers) => {
+    if (/-incomplete\.\w+"$/.test(headers.get("Content-Disposition") ?? "")) {
+      fileName = `${baseName}-incomplete.${format.extension}`;
+    }
+  });
   const message = showToast(`Downloading ${fileName}…`);
   try {
-    const file = await collectFile(client.streamBody(path, format.query), format, (byteCount) => {
+    const file = await collectFile(chunks, format, (byteCount) => {
       message.textContent = `Downloading ${fileName}… ${(byteCount / 1e6).toFixed(1)} MB`;
     });
     const href = URL.createObjectURL(file);
@@ -94,7 +101,7 @@ export function createDownloadButton(client, path, baseName, format, className) 
     // A small file is complete before the second click of a double click.
     if (!isRunning && event.detail <= 1) {
       isRunning = true;
-      await downloadFile(client, path, `${baseName}.${format.extension}`, format);
+      await downloadFile(client, path, baseName, format);
       isRunning = false;
     }
   });

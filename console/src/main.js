@@ -1,13 +1,13 @@
 /** @file Sign-in and navigation. */
 
-/** @import { Page, Status } from "./types.js" */
+/** @import { Status } from "./types.js" */
 import { ApiClient, describeError } from "./api.js";
 import { createApprovalsPage } from "./approvals.js";
 import { closeDialog, getElement, setText } from "./dom.js";
 import { startLiveView } from "./live.js";
 import { pollOverview } from "./overview.js";
 import { PaymentForm } from "./pay.js";
-import { setPayeeNames } from "./pay-form.js";
+import { fetchAccountNames, setPayeeNames } from "./pay-form.js";
 import { createSearchPage } from "./search.js";
 import { createStatementsPage } from "./statements.js";
 
@@ -56,18 +56,21 @@ function startConsole(client, status, memberNames) {
   for (const element of document.querySelectorAll(".currency")) {
     element.textContent = status.currency;
   }
-  setPayeeNames(memberNames.filter((name) => name !== member));
+  setPayeeNames(memberNames, member);
   getElement("sign-out", HTMLElement).addEventListener("click", () => signOut(""));
   signInForm.remove();
   getElement("application", HTMLElement).hidden = false;
 
   client.onUnauthenticated = () =>
     signOut(
-      "You were signed out, because your token was revoked. Ask your administrator for a new one.",
+      "You were signed out, because your token was revoked or has expired. Ask your administrator for a new one.",
     );
   void pollOverview(client);
   document.body.classList.toggle("read-only", !client.canPay);
   getElement("read-only-badge", HTMLElement).hidden = client.canApprove;
+  if (client.canApprove) {
+    setText("pay-forbidden", "Your token can approve payments, but cannot enter them.");
+  }
   const paymentForm = client.canPay ? new PaymentForm(client, status) : undefined;
   /** @type {Map<string, () => unknown>} */
   const loaders = new Map()
@@ -111,23 +114,6 @@ async function signIn(token) {
     sessionStorage.setItem(TOKEN_KEY, token);
     startConsole(client, status, accountNames);
   }
-}
-
-/**
- * Returns the names of all members and light accounts.
- * @param {ApiClient} client
- */
-async function fetchAccountNames(client) {
-  const names = [];
-  /** @type {string | null} */
-  let cursor = "";
-  while (cursor !== null) {
-    /** @type {Page<{name: string}>} */
-    const page = await client.getJson("accounts", { limit: "10000", ...(cursor && { cursor }) });
-    names.push(...page.data.map(({ name }) => name));
-    cursor = page.next_cursor;
-  }
-  return names;
 }
 
 signInForm.addEventListener("submit", (event) => {

@@ -11,16 +11,15 @@ import { createElement, getElement } from "./dom.js";
  * @returns {[string, string]}
  */
 function describeMember({ closed, in_committee, connected }) {
-  if (closed) {
-    return ["account closed", ""];
-  }
   if (!in_committee) {
-    return ["does not confirm payments", ""];
+    return [closed ? "account closed" : "does not confirm payments", ""];
   }
+  // A member that has closed its account confirms payments until it has left the committee.
+  const suffix = closed ? ", account closed" : "";
   if (connected === null) {
-    return ["unknown", ""];
+    return [`unknown${suffix}`, ""];
   }
-  return connected ? ["online", "good"] : ["offline", "bad"];
+  return connected ? [`online${suffix}`, "good"] : [`offline${suffix}`, "bad"];
 }
 
 /** @param {Member} member */

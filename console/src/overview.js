@@ -81,7 +81,7 @@ function describeOutage({ waiting_on, member_status, quorum_size }) {
     return `You cannot pay: ${waiting_on.slice(PERMANENT_CAUSE_PREFIX.length)}.`;
   }
   return member_status.connected_member_count < quorum_size
-    ? "Too few members are online, so payments are delayed. They are paid by themselves when enough are back; do not enter them again."
+    ? "Too few members are online, so payments are delayed. When enough are back, those that have funds are paid by themselves. Enter one again only once it shows as refused."
     : "Payments are delayed. If this lasts, tell your administrator.";
 }
 
@@ -175,7 +175,7 @@ async function refreshOverview(client) {
   const markStale = (cause) => {
     balances.classList.add("stale");
     renderUnknownQuorum();
-    for (const badge of document.querySelectorAll("#nodes .badge")) {
+    for (const badge of document.querySelectorAll("#nodes .badge, #member-list .badge")) {
       Object.assign(badge, { className: "badge", textContent: "unknown" });
     }
     renderReadiness("Disconnected", "bad", [

@@ -1,12 +1,16 @@
 /** @file The fields of the payment form. */
 
-/** @import { PaymentDraft } from "./types.js" */
+/** @import { ApiClient } from "./api.js" */
+/** @import { Page, PaymentDraft } from "./types.js" */
 import { formatAmount, parseAmount } from "./amount.js";
+import { describeError } from "./api.js";
 import { getElement } from "./dom.js";
 import { createRandomId, derivePaymentId, MAX_IDENTIFIER_CHARS } from "./duplicates.js";
 import { formatTime } from "./time.js";
 
 const MAX_TEXT_CHARS = 140;
+/** The form gets this event once it is filled with a new refund. */
+export const REFUND_EVENT = "refund";
 
 /** @param {string} name */
 function readInput(name) {
@@ -33,28 +37,74 @@ const MAX_SUGGESTION_COUNT = 1_100;
 /** @type {Map<string, string>} The names of the other accounts, by their lower case. */
 const payeeNames = new Map();
 
+/** The member itself, which is no payee. */
+let ownName = "";
+
 /**
- * Makes `names` the valid payees. The inputs that suggest them list those that contain the typed text.
- * @param {string[]} names
+ * Returns the names of all members and light accounts.
+ * @param {ApiClient} client
  */
-export function setPayeeNames(names) {
-  for (const name of names) {
+export async function fetchAccountNames(client) {
+  const names = [];
+  /** @type {string | null} */
+  let cursor = "";
+  while (cursor !== null) {
+    /** @type {Page<{name: string}>} */
+    const page = await client.getJson("accounts", { limit: "10000", ...(cursor && { cursor }) });
+    names.push(...page.data.map(({ name }) => name));
+    cursor = page.next_cursor;
+  }
+  return names;
+}
+
+/** @param {string} text */
+function showSuggestions(text) {
+  const matches = [...payeeNames].filter(([key]) => key.includes(text.trim().toLowerCase()));
+  getElement("members", HTMLElement).replaceChildren(
+    ...matches.slice(0, MAX_SUGGESTION_COUNT).map(([, name]) => new Option(name)),
+  );
+}
+
+/** @param {string[]} names */
+function addPayeeNames(names) {
+  for (const name of names.filter((name) => name !== ownName)) {
     payeeNames.set(name.toLowerCase(), name);
   }
-  /** @param {string} text */
-  const showSuggestions = (text) => {
-    const matches = [...payeeNames].filter(([key]) => key.includes(text.trim().toLowerCase()));
-    getElement("members", HTMLElement).replaceChildren(
-      ...matches.slice(0, MAX_SUGGESTION_COUNT).map(([, name]) => new Option(name)),
-    );
-  };
   showSuggestions("");
-  if (names.length > MAX_SUGGESTION_COUNT) {
-    document.addEventListener("input", ({ target }) => {
-      if (target instanceof HTMLInputElement && target.list?.id === "members") {
+}
+
+/**
+ * Makes `names` but `member` the valid payees. The inputs that suggest them list those that contain
+ * the typed text.
+ * @param {string[]} names
+ * @param {string} member
+ */
+export function setPayeeNames(names, member) {
+  ownName = member;
+  addPayeeNames(names);
+  for (const type of ["input", "focusin"]) {
+    document.addEventListener(type, ({ target }) => {
+      const isPayeeInput = target instanceof HTMLInputElement && target.list?.id === "members";
+      if (isPayeeInput && payeeNames.size > MAX_SUGGESTION_COUNT) {
         showSuggestions(target.value);
       }
     });
+  }
+}
+
+/**
+ * Loads the names again if `text` is none of them, because its account may be newer than the sign-in.
+ * Throws if that fails.
+ * @param {ApiClient} client
+ * @param {string} text
+ */
+export async function refreshPayeeNames(client, text) {
+  const name = text.trim().normalize();
+  if (name && findMemberName(name) === undefined) {
+    const names = await fetchAccountNames(client).catch((error) => {
+      throw new Error(`"${name}" cannot be looked up. ${describeError(error)}`);
+    });
+    addPayeeNames(names);
   }
 }
 

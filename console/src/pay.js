@@ -12,7 +12,7 @@
 /** @import { Balance, ListedPayment, Payment, PaymentCheck, PaymentDraft, Status } from "./types.js" */
 /** @import { StoredPayment } from "./unanswered.js" */
 import { formatPaymentAmount } from "./amount.js";
-import { ApiError, describeError } from "./api.js";
+import { ApiError, describeError, isDailyLimitError } from "./api.js";
 import {
   canBePaid,
   createPaymentDetails,
@@ -23,7 +23,7 @@ import {
 } from "./details.js";
 import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
 import { checkPayment } from "./duplicates.js";
-import { fillForm, readPayment } from "./pay-form.js";
+import { fillForm, REFUND_EVENT, readPayment, refreshPayeeNames } from "./pay-form.js";
 import { waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
 import { UnansweredPayments } from "./unanswered.js";
@@ -100,17 +100,45 @@ export class PaymentForm {
   constructor(client, status) {
     this.#client = client;
     this.#unanswered = new UnansweredPayments(status);
-    this.#form.addEventListener("submit", (event) => {
+    this.#form.addEventListener("submit", async (event) => {
       event.preventDefault();
       try {
         showError("");
+        await refreshPayeeNames(client, getElement("pay-payee", HTMLInputElement).value);
         void this.#reviewPayment(readPayment(status.currency));
       } catch (error) {
         showError(error instanceof Error ? error.message : String(error));
       }
     });
+    this.#form.addEventListener(REFUND_EVENT, () => {
+      // The outcome of another payment must not pass for that of the refund.
+      if (this.#unseen || this.#unanswered.findPayment()) {
+        getElement("pay-refund-notice", HTMLElement).hidden = false;
+      } else {
+        this.#showForm("");
+      }
+    });
+    // A refund that the user abandons must not turn the next payment into one.
+    addEventListener("hashchange", ({ oldURL }) => {
+      if (new URL(oldURL).hash === "#pay") {
+        this.#discardRefund();
+      }
+    });
+    document.querySelector("a[href='#pay']")?.addEventListener("click", () => {
+      if (!this.#page.hidden) {
+        this.#discardRefund();
+      }
+    });
     this.#form.reset();
     this.#startNextPayment();
+  }
+
+  #discardRefund() {
+    if (getElement("pay-refund-of", HTMLInputElement).value) {
+      this.#form.reset();
+      showError("");
+    }
+    getElement("pay-refund-notice", HTMLElement).hidden = true;
   }
 
   /** Must be called whenever the user navigates to the page. */
@@ -162,6 +190,7 @@ export class PaymentForm {
   #showForm(errorText) {
     this.#outcome.replaceChildren();
     this.#outcome.hidden = true;
+    getElement("pay-refund-notice", HTMLElement).hidden = true;
     this.#form.hidden = false;
     getElement("pay-payee", HTMLElement).focus();
     showError(errorText);
@@ -372,6 +401,11 @@ export class PaymentForm {
           removePayment(`${describePayment(stored)}: Not paid, dismissed.`);
         }
       } catch (error) {
+        // Unlike the daily limit, these refuse a delayed request too.
+        if (hasErrorCode(error, "limit_exceeded") && !isDailyLimitError(error)) {
+          removePayment(`${describePayment(stored)}: Not paid. ${describeError(error)}`);
+          return;
+        }
         if (!hasErrorCode(error, "id_conflict")) {
           throw error;
         }

@@ -2,9 +2,9 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Column } from "./dom.js" */
-/** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
+/** @import { Direction, ListedPayment, Page, Payment, PaymentCheck } from "./types.js" */
 import { formatAmount, formatPaymentAmount } from "./amount.js";
-import { describeError } from "./api.js";
+import { ApiError, describeError, findAllowedAmount } from "./api.js";
 import { canBePaid, createPaymentDetails, createStatusBadge, isPaid } from "./details.js";
 import {
   closeDialog,
@@ -12,11 +12,13 @@ import {
   createElement,
   createIsolatedText,
   createTable,
+  getElement,
   showDialog,
   showErrorToast,
 } from "./dom.js";
 import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
-import { fillForm } from "./pay-form.js";
+import { createRandomId } from "./duplicates.js";
+import { fillForm, REFUND_EVENT } from "./pay-form.js";
 import { getPaymentPath, waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
 import { formatTime } from "./time.js";
@@ -196,18 +198,43 @@ async function findReplacement(client, { id, payee, amount_minor, invoice, refer
 }
 
 /**
- * Opens the payment form with a refund of the whole `original`, which the user can lower.
+ * Returns a refund of what earlier refunds leave of `original`. Throws if that is nothing.
+ * @param {ApiClient} client
  * @param {ListedPayment} original
  */
-function startRefund({ payer, sequence, amount_minor, currency }) {
+async function createRefund(client, { payer, sequence, amount_minor, currency }) {
   const payment = {
-    ...{ id: "", reference: "", memo: "", invoice: "", shipment: "", leg: "" },
+    ...{ id: createRandomId(), reference: "", memo: "", invoice: "", shipment: "", leg: "" },
     ...{ payee: payer, amount_minor, currency, refund_of: { payer, sequence: Number(sequence) } },
     ...{ on_insufficient_funds: "refuse", priority: "normal", process_after: null },
   };
-  fillForm({ payment, typedId: "" });
-  closeDialog();
-  location.hash = "pay";
+  /** @type {{result: {data: [PaymentCheck]}}} */
+  const { result } = await client.postJson("payment-checks", {}, [payment]);
+  const problem = result.data[0].error;
+  if (problem?.code !== "refund_exceeded") {
+    return payment;
+  }
+  const error = new ApiError(problem);
+  const remainder = findAllowedAmount(error) ?? "0";
+  if (remainder === "0") {
+    throw error;
+  }
+  return { ...payment, amount_minor: remainder };
+}
+
+/**
+ * Opens the payment form with a refund of the rest of `original`, which the user can lower.
+ * @param {ApiClient} client
+ * @param {ListedPayment} original
+ */
+function startRefund(client, original) {
+  return awaitInDialog(client, original, "Checking", createRefund(client, original), (payment) => {
+    const form = getElement("pay-form", HTMLFormElement);
+    fillForm({ payment, typedId: "" });
+    form.dispatchEvent(new Event(REFUND_EVENT));
+    closeDialog();
+    location.hash = "pay";
+  });
 }
 
 /**
@@ -230,7 +257,10 @@ async function awaitInDialog(client, payment, activity, request, onResult) {
     }
   } catch (error) {
     if (details.checkVisibility()) {
-      void showPaymentDialog(client, payment, describeError(error));
+      const isFinal = error instanceof ApiError && !error.isRetryable;
+      const doubt = "It may have taken effect, so the status below may be out of date. ";
+      const prefix = isFinal || activity === "Checking" ? "" : doubt;
+      void showPaymentDialog(client, payment, prefix + describeError(error), isFinal);
     } else {
       const subject = `${formatPaymentAmount(payment)} to ${payment.payee}`;
       showErrorToast(`${activity} the payment of ${subject} got an error. ${describeError(error)}`);
@@ -242,8 +272,9 @@ async function awaitInDialog(client, payment, activity, request, onResult) {
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
  * @param {string} errorText
+ * @param {boolean} isErrorFinal Whether the node has rejected the action, so that the text stays true.
  */
-async function showPaymentDialog(client, payment, errorText = "") {
+async function showPaymentDialog(client, payment, errorText = "", isErrorFinal = false) {
   const { payer, sequence, atomic_count = 1, atomic_total_minor = payment.amount_minor } = payment;
   const isAtomic = atomic_count > 1 && payment.status === "queued";
   /**
@@ -294,7 +325,7 @@ async function showPaymentDialog(client, payment, errorText = "") {
     payment.direction === "incoming" &&
     sequence !== null
   ) {
-    buttons.unshift(createButton("Refund", "", () => startRefund(payment)));
+    buttons.unshift(createButton("Refund", "", () => startRefund(client, payment)));
   }
   if (
     client.canApprove &&
@@ -320,6 +351,6 @@ async function showPaymentDialog(client, payment, errorText = "") {
   showDialog("Payment", content, buttons);
   const latest = await waitForChange(client, payment, details, () => details.checkVisibility());
   if (latest) {
-    void showPaymentDialog(client, latest);
+    void showPaymentDialog(client, latest, isErrorFinal ? errorText : "", isErrorFinal);
   }
 }

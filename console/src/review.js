@@ -13,6 +13,9 @@ import {
 import { closeDialog, createButton, createElement, setText, showDialog } from "./dom.js";
 import { waitForChange } from "./payment-updates.js";
 
+const HOLD_NOTE =
+  "A hold can be cancelled until it is released. Without a release, it expires 24 hours after it is due.";
+
 /** @param {Payment | ListedPayment} earlier */
 function describeEarlierPayment(earlier) {
   if (isFailed(earlier)) {
@@ -44,7 +47,11 @@ async function followEarlierPayment(client, earlier, details) {
  * @param {() => unknown} onConfirm
  */
 export function showReview(client, payment, earlier, onConfirm) {
-  const label = `Pay ${formatPaymentAmount(payment)}${earlier ? " again" : ""}`;
+  const [verb, suffix] = [
+    payment.hold ? "Reserve" : "Pay",
+    payment.refund_of ? " as a refund" : "",
+  ];
+  const label = `${verb} ${formatPaymentAmount(payment)}${earlier ? " again" : ""}${suffix}`;
   const button = createButton(label, "primary", (event) => {
     // The second click of a double click was aimed at whatever was there before.
     if (event.detail <= 1) {
@@ -52,7 +59,11 @@ export function showReview(client, payment, earlier, onConfirm) {
       onConfirm();
     }
   });
-  const note = createElement("p", "note", "A payment is final and cannot be reversed.");
+  const note = createElement(
+    "p",
+    "note",
+    payment.hold ? HOLD_NOTE : "A payment is final and cannot be reversed.",
+  );
   if (!earlier) {
     showDialog("Review the payment", [createPaymentSummary(payment), note], [button]);
     return;

@@ -4,7 +4,7 @@
 import { parseAmount } from "./amount.js";
 import { getElement } from "./dom.js";
 import { PagedList } from "./paged-list.js";
-import { findMemberName } from "./pay-form.js";
+import { findMemberName, refreshPayeeNames } from "./pay-form.js";
 import { createPaymentTable } from "./payments.js";
 import { INVALID_DATE_TEXT } from "./time.js";
 
@@ -63,17 +63,28 @@ export function createSearchPage(client) {
       value: history.state?.filters?.[field.getAttribute("name") ?? ""] ?? "",
     });
   }
-  const runSearch = () => {
+  let searchCount = 0;
+  const runSearch = async () => {
     history.replaceState({ filters: Object.fromEntries(new FormData(form)) }, "");
+    const searchNumber = ++searchCount;
     try {
-      void list.loadFirstPage(readQuery(form));
+      const counterparty = String(new FormData(form).get("counterparty"));
+      await refreshPayeeNames(
+        client,
+        counterparty.trim().toLowerCase() === "ledger" ? "" : counterparty,
+      );
+      if (searchNumber === searchCount) {
+        void list.loadFirstPage(readQuery(form));
+      }
     } catch (error) {
-      list.showInvalidQuery(error instanceof Error ? error.message : String(error));
+      if (searchNumber === searchCount) {
+        list.showInvalidQuery(error instanceof Error ? error.message : String(error));
+      }
     }
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    runSearch();
+    void runSearch();
     container.scrollIntoView({ block: "nearest" });
   });
   return runSearch;

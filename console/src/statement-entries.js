@@ -23,7 +23,7 @@ const TYPE_LABELS = { release: "payout", reward_lock: "locked", undetailed: "no 
 /** @type {Column<StatementEntry>[]} */
 const COLUMNS = [
   {
-    title: "Paid (UTC)",
+    title: "Recorded (UTC)",
     className: "time",
     createCell: ({ saved_at }) => (saved_at ? formatUtcTime(saved_at) : ""),
   },
@@ -68,15 +68,21 @@ const COLUMNS = [
 async function readEntries(client, path) {
   /** @type {StatementEntry[]} */
   const entries = [];
+  /** @type {StatementSummary | undefined} */
+  let summary;
   const decoder = new TextDecoder();
   let partialLine = "";
   for await (const chunk of client.streamBody(path, {})) {
     const lines = (partialLine + decoder.decode(chunk, { stream: true })).split("\n");
     partialLine = lines.pop() ?? "";
-    for (const line of lines.filter((line) => !line.endsWith("["))) {
+    for (const line of lines) {
+      if (!summary) {
+        summary = JSON.parse(`${line}]}`).summary;
+        continue;
+      }
       const isComplete = line.startsWith("]");
       if (isComplete || entries.length === MAX_ENTRY_COUNT) {
-        return { entries, isComplete };
+        return { summary, entries, isComplete };
       }
       entries.push(JSON.parse(line.replace(/,$/, "")));
     }
@@ -88,18 +94,21 @@ async function readEntries(client, path) {
  * @param {ApiClient} client
  * @param {string} path
  * @param {string} title
- * @param {StatementSummary} summary
  */
-export async function showEntries(client, path, title, summary) {
-  const balances = createFieldList([
-    ["Opening balance", formatAmount(summary.opening_minor)],
-    ["Closing balance", formatAmount(summary.closing_minor)],
-  ]);
+export async function showEntries(client, path, title) {
+  const balances = createElement("div", "");
   const frame = createElement("div", "table-frame entries", "Loading…");
   const note = createElement("p", "note");
   showDialog(title, [balances, note, frame], []);
   try {
-    const { entries, isComplete } = await readEntries(client, path);
+    // A day gains statements, so its balances must come from the same response as its entries.
+    const { summary, entries, isComplete } = await readEntries(client, path);
+    balances.append(
+      createFieldList([
+        ["Opening balance", formatAmount(summary.opening_minor)],
+        ["Closing balance", formatAmount(summary.closing_minor)],
+      ]),
+    );
     frame.replaceChildren(
       entries.length > 0 ? createTable("payments", COLUMNS, entries) : "No entries.",
     );

@@ -56,17 +56,15 @@ const FIGURE_COLUMNS = [
  * @param {ApiClient} client
  * @param {string} collection
  * @param {string | number} key A date or a statement's number.
- * @param {StatementSummary} summary
- * @param {string} [suffix] Ends the names of the files.
  */
-function createActions(client, collection, key, summary, suffix = "") {
+function createActions(client, collection, key) {
   const path = `${collection}/${key}`;
   return createElement(
     "span",
     "actions",
-    createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`, summary)),
+    createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`)),
     ...STATEMENT_FORMATS.map((format) =>
-      createDownloadButton(client, path, `statement-${key}${suffix}`, format, "link"),
+      createDownloadButton(client, path, `statement-${key}`, format, "link"),
     ),
   );
 }
@@ -95,14 +93,7 @@ function createDayTable(client, days) {
       {
         title: "",
         className: "action",
-        createCell: (day) =>
-          createActions(
-            client,
-            "daily-statements",
-            day.date,
-            day,
-            day.complete ? "" : "-incomplete",
-          ),
+        createCell: (day) => createActions(client, "daily-statements", day.date),
       },
     ],
     days,
@@ -137,7 +128,7 @@ function createStatementTable(client, statements, hasLastDay) {
       {
         title: "",
         className: "action",
-        createCell: (statement) => createActions(client, "statements", statement.number, statement),
+        createCell: (statement) => createActions(client, "statements", statement.number),
       },
     ],
     statements,
@@ -153,14 +144,14 @@ function renderPeriodDownloads(client) {
   const to = getElement("period-to", HTMLInputElement).value;
   const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
   const isValid = getElement("period-form", HTMLFormElement).checkValidity() && from <= to;
-  // The file itself says whether the ledger has passed the period's end.
-  const hasEnded = new Date(`${to}T23:59:59`).getTime() < client.getTimeMs();
-  const name = `statement-${from}-to-${to}${hasEnded ? "" : "-incomplete"}`;
+  const name = `statement-${from}-to-${to}`;
   const buttons = STATEMENT_FORMATS.map((format) => {
     const query = { ...format.query, from, to, time_zone: timeZone };
     return createDownloadButton(client, "period-statement", name, { ...format, query }, "");
   });
-  getElement("period-downloads", HTMLElement).replaceChildren(...(isValid ? buttons : []));
+  const errors =
+    to && from > to ? [createElement("p", "error", "The period ends before it starts.")] : [];
+  getElement("period-downloads", HTMLElement).replaceChildren(...(isValid ? buttons : errors));
 }
 
 /**

@@ -73,7 +73,8 @@ testSpending("a hold is reserved until it is released", 700n, async (page) => {
   await page.getByRole("link", { name: "New payment" }).click();
   await page.getByLabel("When to pay").selectOption("hold");
   await enterPayment(page, { amount: "7", invoice: "HOLD-1" });
-  await findPayButton(page).click();
+  await page.getByRole("dialog").getByText("it expires 24 hours after it is due").waitFor();
+  await page.getByRole("dialog").getByRole("button", { name: "Reserve 7.00 EUR" }).click();
   await page.getByText("Its funds are reserved").waitFor();
   await page.getByRole("link", { name: "Overview" }).click();
   await page.locator("#held").getByText("7.00").waitFor();

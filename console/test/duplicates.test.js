@@ -104,3 +104,25 @@ testSpending("one reference pays many amounts, each once", 210n, async (page) =>
   await enterPayment(page, { amount: "0.07", reference: "rent" });
   await assertStopped(page);
 });
+
+testSpending("an invoice is recognized beside a label, a remark or another", 700n, async (page) => {
+  for (const options of [
+    "--amount 1 --invoice INV-4711",
+    "--amount 2 --invoice INV-8117/INV-8118",
+  ]) {
+    await devnet.runCommand(`pay --member 0 --payee member-1 ${options}`);
+  }
+  await devnet.runCommand(
+    "pay --member 0 --payee member-1 --amount 4 --reference",
+    "Freight invoice 5521",
+  );
+  const forms = ["No.4711", "Invoice No.4711", "Rechnung-4711", "INV-4711 (reminder)", "INV-8118"];
+  for (const payment of [
+    ...forms.map((invoice) => ({ amount: "1", invoice })),
+    { amount: "4", invoice: "", reference: "Invoice 5521" },
+  ]) {
+    await enterPayment(page, payment);
+    await assertStopped(page);
+    await page.keyboard.press("Escape");
+  }
+});
