@@ -41,6 +41,29 @@ The missing fact is how many legs the confirmed run had.
 | Record a digest of the group's ids in each leg | Not built. Deleting a cancelled leg, as the manual advises after a rollback, would stop the run. |
 | **Record the size of the group in each leg** | Chosen. The paid legs never outnumber those of a confirmed run, whatever the order and the requests. |
 
+## One extraction of invoice numbers
+
+Four functions read numbers from different fields, and stored them under properties that did not all meet. A list had no amount and a single labelled number had one, so neither found the other.
+
+| Option | Result |
+|---|---|
+| Compare every number of every text | Not built. `Truck 1042` on a weekly fee would be stopped for good once the payee has sent invoice 1042. |
+| Add the missing pairs of properties | Not built. That is how the four functions arose. |
+| **One parser, and a symmetric table of evidence** | Chosen. A number that may be something else matches only a certain one. The tests compare every pair of 64 single forms and 54 lists, in both orders, in the history and in one file. |
+
+Costs: `Invoice 77` in a reference now stops a second payment at any amount, as the invoice field always did, so a payment in parts needs an override. Two rows with one shipment, leg and amount stop a file even if their invoices differ.
+A payment records up to five more fingerprints, and the index is built again once.
+
+## Overlapping runs
+
+| Option | Result |
+|---|---|
+| Check each request again just before it is sent | Not built. It doubles the checks, and a file of equal fees reads all its own earlier rows for each request. |
+| A lock for a run | Not built. A killed run or an open question would block every clerk. |
+| **Each response has the next `check_version`** | Chosen. A run without a conflict checks once. After a conflict it checks a quarter as many of its remaining rows, so that a busy console cannot starve it. |
+
+The version counts only submissions that carry one. Counting all would let an ERP's steady payments outdate every check.
+
 ## Dates
 
 A spreadsheet rewrites a whole column, and a firm's own numbering has one format. So two ids or invoices that may be dates match if their formats

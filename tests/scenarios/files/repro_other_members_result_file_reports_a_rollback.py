@@ -1,4 +1,3 @@
-# open:
 """A result file of another member or network makes a run report a rollback that never happened.
 
 Members 0 and 2 each export payments.csv to one directory, and number their payments alike. Member 2's run

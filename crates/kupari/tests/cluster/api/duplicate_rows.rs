@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kupari_client::api::{DuplicateCriterion, DuplicateQuery, NewPayment};
+use kupari_client::api::{DuplicateCriterion, DuplicateQuery, ErrorCode, NewPayment};
 
 use super::FIRST_NODE;
 use super::payment_runs::{get_spent_amount, pay_file};
@@ -244,4 +244,56 @@ async fn check_treats_its_request_as_one_file() {
         assert_eq!(checks[0].duplicate_criterion, expected);
         assert_eq!(checks[0].duplicate_of.is_some(), expected.is_some());
     }
+}
+
+#[tokio::test]
+async fn check_names_a_new_row_that_another_repeats() {
+    let cluster = Cluster::start(4).await;
+    let rows = [("a", "Invoice 7"), ("b", "Invoice 8"), ("c", "Invoice 7 (reminder)")].map(
+        |(id, memo)| NewPayment { memo: memo.into(), ..cluster.create_payment(id, 1, 100) },
+    );
+    let checks = cluster.create_node_client(FIRST_NODE).check_payments(&rows).await.unwrap();
+    let duplicates = checks.iter().map(|check| check.duplicate_of_row.zip(check.duplicate_criterion));
+    assert_eq!(Vec::from_iter(duplicates), [None, None, Some((0, DuplicateCriterion::Invoice))]);
+}
+
+#[tokio::test]
+async fn bulk_request_needs_the_current_check_version() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.create_node_client(FIRST_NODE);
+    let submit_ids = async |ids: &[&str], version: &str| {
+        let rows = Vec::from_iter(ids.iter().map(|id| cluster.create_payment(id, 1, 100)));
+        let result = client.submit_checked(&rows, Duration::from_secs(30), false, Some(version));
+        result.await.map(|(_, version)| version.unwrap()).map_err(|error| error.code())
+    };
+    let first = client.get_check_version().await.unwrap();
+    let second = submit_ids(&["a", "b"], &first).await.unwrap();
+    assert_eq!(submit_ids(&["a", "c"], &first).await, Err(Some(ErrorCode::CheckOutdated)));
+    // A repeat succeeds, but does not renew its version.
+    assert_eq!(submit_ids(&["a", "b"], &first).await, Ok(first));
+    let third = submit_ids(&["a", "c"], &second).await.unwrap();
+    assert_eq!(third, client.get_check_version().await.unwrap());
+    assert_eq!(get_spent_amount(&cluster).await, 300);
+}
+
+#[tokio::test]
+async fn overlapping_runs_pay_each_invoice_once() {
+    let cluster = Cluster::start(4).await;
+    // Each needs two requests, and has equal fees, which a repeated check must not take for duplicates.
+    let pay_rows = async |run: u32, last_invoice: &str| {
+        let path = cluster.directory().join(format!("{last_invoice}-{run}.csv"));
+        let create_fee =
+            |index| format!("{last_invoice}-fee{run}x{index};member-{run};0.01;;{last_invoice}\n");
+        let fees = String::from_iter((0..4_010).map(create_fee));
+        let last_row = format!("{last_invoice}-last{run};member-3;100;{last_invoice}\n");
+        std::fs::write(&path, format!("{HEADER}{fees}{last_row}")).unwrap();
+        let command = format!("pay --yes --file {}", path.display());
+        cluster.run_as_member(0, &command).await.status.success()
+    };
+    assert_eq!(tokio::join!(pay_rows(1, "A-1"), pay_rows(2, "A-2")), (true, true));
+    assert_eq!(get_spent_amount(&cluster).await, 2 * 14_010);
+    let (is_first_paid, is_second_paid) = tokio::join!(pay_rows(1, "A-3"), pay_rows(2, "A-3"));
+    assert_ne!(is_first_paid, is_second_paid);
+    let other_amount = get_spent_amount(&cluster).await - 3 * 14_010;
+    assert!(other_amount <= 4_010, "{other_amount}");
 }
