@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --rollback
 """The unchanged repeat of a saved payment with `check_version` gets the permanent 409 `check_outdated`.
 
 That error means that the id is new and that nothing was submitted. By default the repeat reaches a paused former leader,

@@ -249,11 +249,11 @@ async fn check_treats_its_request_as_one_file() {
 #[tokio::test]
 async fn check_names_a_new_row_that_another_repeats() {
     let cluster = Cluster::start(4).await;
-    let rows = [("a", "Invoice 7"), ("b", "Invoice 8"), ("c", "Invoice 7 (reminder)")].map(
-        |(id, memo)| NewPayment { memo: memo.into(), ..cluster.create_payment(id, 1, 100) },
-    );
+    let rows = [("a", "Invoice 7"), ("b", "Invoice 8"), ("c", "Invoice 7 (reminder)")]
+        .map(|(id, memo)| NewPayment { memo: memo.into(), ..cluster.create_payment(id, 1, 100) });
     let checks = cluster.create_node_client(FIRST_NODE).check_payments(&rows).await.unwrap();
-    let duplicates = checks.iter().map(|check| check.duplicate_of_row.zip(check.duplicate_criterion));
+    let duplicates =
+        checks.iter().map(|check| check.duplicate_of_row.zip(check.duplicate_criterion));
     assert_eq!(Vec::from_iter(duplicates), [None, None, Some((0, DuplicateCriterion::Invoice))]);
 }
 
