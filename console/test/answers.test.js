@@ -67,12 +67,12 @@ test("an account that is newer than the sign-in can be paid and searched for", a
   /** @type {((page: Page) => Promise<void>)[]} */
   const actions = [
     async (page) => {
-      await enterPayment(page, { amount: "1", payee: "member-3", invoice: "NEWER" });
+      await enterPayment(page, { amount: "1", payee: "member-3", invoice: "JOINED-1" });
       await confirmPayment(page);
     },
     async (page) => {
       const results = await searchPayments(page, { Counterparty: "member-3" });
-      await results.getByText("NEWER").waitFor();
+      await results.getByText("JOINED-1").waitFor();
     },
   ];
   for (const runAction of actions) {

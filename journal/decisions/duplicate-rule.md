@@ -49,7 +49,7 @@ Four functions read numbers from different fields, and stored them under propert
 |---|---|
 | Compare every number of every text | Not built. `Truck 1042` on a weekly fee would be stopped for good once the payee has sent invoice 1042. |
 | Add the missing pairs of properties | Not built. That is how the four functions arose. |
-| **One parser, and a symmetric table of evidence** | Chosen. A number that may be something else matches only a certain one. The tests compare every pair of 64 single forms and 54 lists, in both orders, in the history and in one file. |
+| **One parser, and a symmetric table of evidence** | Chosen. A number that may be something else matches only a certain one. The tests compare every pair of over 100 forms of one invoice, alone and in lists, in both orders, in the history and in one file. |
 
 Costs: `Invoice 77` in a reference now stops a second payment at any amount, as the invoice field always did, so a payment in parts needs an override. Two rows with one shipment, leg and amount stop a file even if their invoices differ.
 A payment records up to five more fingerprints, and the index is built again once.

@@ -38,8 +38,14 @@ def repeat_after_rollback(cluster, is_control):
         node.replace_disk()
     for node in nodes:
         node.start()
-    repeat = lambda: nodes[0].call_api("POST", "/v1/payments" if is_control else path, body)
-    return [require_value(wait_until(lambda: it if (it := repeat()).status not in (0, 503) else None, 30), "the repeat is answered")]
+
+    def get_answer():
+        """Returns the response, unless it only says that the member is starting."""
+        response = nodes[0].call_api("POST", "/v1/payments" if is_control else path, body)
+        is_starting = response.status == 0 or (response.status == 503 and "forgot" not in response.body["detail"])
+        return None if is_starting else response
+
+    return [require_value(wait_until(get_answer, 30), "the repeat is answered")]
 
 
 def repeat_on_former_leaders(cluster, is_control):

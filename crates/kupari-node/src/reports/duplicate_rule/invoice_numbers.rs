@@ -7,6 +7,7 @@ use borsh::BorshSerialize;
 use kupari_types::text::simplify_text;
 
 use super::invoice_parser::{Group, Item, Label, is_year, parse_groups, split_series};
+use crate::reports::invoice_list::mask_digits;
 
 /// A number with fewer digits equals an invoice too often by chance.
 const MIN_UNLABELLED_DIGIT_COUNT: usize = 4;
@@ -101,6 +102,7 @@ impl<'a> Invoices<'a> {
     fn add_invoice_field(&mut self, invoice: &'a str) {
         self.add_certain(invoice);
         let groups = parse_groups(invoice, true);
+        let is_labelled_list = groups.len() > 1 && groups.iter().all(Group::has_label);
         for (index, group) in groups.iter().enumerate() {
             match &group.items[..] {
                 [item] if item.text == invoice && item.head == invoice => {}
@@ -108,6 +110,7 @@ impl<'a> Invoices<'a> {
                 [item] if groups.len() == 1 && !group.has_unknown_word && !item.is_year() => {
                     self.add_single(item, group.label)
                 }
+                [item] if is_labelled_list && !item.is_year() => self.add_listed(item.text),
                 [item] if is_distinctive(item.head) || index == 0 && group.has_label() => {
                     self.add_possible(item.text)
                 }
@@ -125,21 +128,36 @@ impl<'a> Invoices<'a> {
         for group in &groups {
             let is_labelled = group.has_label();
             if let [item] = &group.items[..] {
-                // As in `Invoice 2027 week 3` or `Freight invoice 12 pallets`.
-                let is_doubtful = item.is_year() && !is_whole_text
-                    || item.may_be_quantity() && !group.is_at_start;
+                // As in `Invoice 2027 week 3`, `Weekly invoice 2027` or `Freight invoice 12 pallets`.
+                let is_doubtful = item.may_be_quantity()
+                    || item.is_year() && (item.precedes_word || !group.is_at_start);
+                let resembles_invoice = groups.iter().any(|other| {
+                    other.has_label() && mask_digits(other.items[0].text) == mask_digits(item.text)
+                });
                 if is_labelled && invoice.is_empty() && !is_doubtful {
                     self.add_single(item, group.label);
-                } else if is_labelled && !item.may_be_quantity() && !item.is_year() {
-                    self.add_possible(item.text);
-                } else if is_labelled
-                    || invoice.is_empty()
-                        && (is_whole_text || shipment.is_empty() && is_distinctive(item.text))
+                } else if !is_doubtful
+                    && (is_labelled || resembles_invoice && is_distinctive(item.text))
                 {
+                    self.add_possible(item.text);
+                } else if is_labelled {
                     self.add_number(Evidence::Fragment, item.text);
-                    if is_whole_text {
-                        self.add_unprefixed(Evidence::Fragment, item.text);
+                    if invoice.is_empty()
+                        && group.is_at_start
+                        && (!item.is_year() || groups.len() == 1)
+                    {
+                        self.single_invoices.push(item.text);
                     }
+                } else if invoice.is_empty() && is_whole_text {
+                    self.add_number(Evidence::Fragment, item.text);
+                    self.add_unprefixed(Evidence::Fragment, item.text);
+                    // As in `RE-4711 (reminder)`.
+                    if text.contains(char::is_whitespace) && item.text != text && is_sole_identifier
+                    {
+                        self.single_invoices.push(item.text);
+                    }
+                } else if invoice.is_empty() && shipment.is_empty() && is_distinctive(item.text) {
+                    self.add_number(Evidence::Fragment, item.text);
                 }
                 continue;
             }

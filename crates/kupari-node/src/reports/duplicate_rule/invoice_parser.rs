@@ -51,8 +51,9 @@ const ANNOTATIONS: [&str; 16] = [
     "dated",
 ];
 const RANGE_WORDS: [&str; 6] = ["-", "–", "to", "bis", "through", "thru"];
-/// Capitalized words of two letters that are no series.
-const PREPOSITIONS: [&str; 6] = ["OF", "ON", "TO", "DU", "DE", "IN"];
+/// Short words in capitals that are no series.
+const NON_SERIES_WORDS: [&str; 12] =
+    ["OF", "ON", "TO", "DU", "DE", "IN", "FOR", "PER", "VOM", "DUE", "EUR", "VAT"];
 const MAX_QUANTITY_DIGIT_COUNT: usize = 3;
 /// A wider range is read as its two ends.
 const MAX_RANGE_LENGTH: u64 = 50;
@@ -64,14 +65,25 @@ pub(super) enum Label {
     Plural,
 }
 
+impl Label {
+    /// Returns how many digits two integers need to be a list without a separator.
+    fn get_min_digit_count(self) -> usize {
+        match self {
+            Self::Absent => MAX_QUANTITY_DIGIT_COUNT + 1,
+            Self::Singular => MAX_QUANTITY_DIGIT_COUNT,
+            Self::Plural => 1,
+        }
+    }
+}
+
 /// One identifier with a digit.
 #[derive(Debug)]
 pub(super) struct Item<'a> {
     /// All of its words, as in `RE 2027 / 001`.
     pub text: &'a str,
-    /// `text` up to the end of its first word with a digit.
+    /// `text` up to the end of its first word with a digit, and without a year there.
     pub head: &'a str,
-    precedes_word: bool,
+    pub precedes_word: bool,
     /// Whether it ends a range that the preceding item starts.
     is_range_end: bool,
 }
@@ -178,6 +190,12 @@ fn may_be_date(text: &str) -> bool {
         && (is_short(first) && (is_short(third) || is_year(third)) || is_year(first) && is_short(third)))
 }
 
+/// Returns `5509` for `5509/2026`.
+fn strip_year(text: &str) -> &str {
+    let parts = text.rsplit_once('/').filter(|(number, year)| has_digit(number) && is_year(year));
+    parts.map_or(text, |(number, _)| number)
+}
+
 /// Returns whether `text` is a number with two decimals, or has a unit's symbol.
 fn may_be_amount(text: &str) -> bool {
     let has_cents = text.rsplit_once(['.', ',']).is_some_and(|(_, cents)| cents.len() == 2);
@@ -230,6 +248,7 @@ fn find_attached_label(word: &str) -> Option<usize> {
     let is_abbreviation = prefix.contains(['.', '°', 'º']);
     let is_label = match &*letters {
         "inv" | "rg" => is_abbreviation,
+        "no" | "nr" | "nro" => true,
         letters => {
             parse_label(letters).is_some() || is_abbreviation && NUMBER_WORDS.contains(&letters)
         }
@@ -252,7 +271,19 @@ fn push_word<'a>(words: &mut Vec<Word<'a>>, text: &'a str, range: Range<usize>, 
         (start, word, gap) = (start + length, &word[length..], Gap::Space);
     }
     if has_digit(word) {
-        word = strip_zero_fraction(word.trim_end_matches(['.', '!', '?']));
+        word = word.trim_end_matches(['.', '!', '?']);
+        // After another number, `1250.00` is its amount.
+        if !(may_be_amount(word) && words.iter().any(|it| has_digit(it.text))) {
+            word = strip_zero_fraction(word);
+        }
+        // As in `5509/04.01.2026`.
+        if let Some((number, date)) = word.split_once(['/', ','])
+            && has_digit(number)
+            && date.contains('.')
+            && may_be_date(date)
+        {
+            word = number;
+        }
         // As in `INV-4711-copy`.
         if let Some((number, suffix)) = word.rsplit_once(['-', '_', '/'])
             && ANNOTATIONS.contains(&&*fold_text(suffix))
@@ -261,8 +292,7 @@ fn push_word<'a>(words: &mut Vec<Word<'a>>, text: &'a str, range: Range<usize>, 
         }
     }
     let label = words.iter().rev().take(2).find_map(|it| parse_label(&fold_letters(it.text)));
-    let min_digit_count =
-        if label == Some(Label::Plural) { 1 } else { MAX_QUANTITY_DIGIT_COUNT + 1 };
+    let min_digit_count = label.unwrap_or(Label::Absent).get_min_digit_count();
     let is_list = |separator: &char| {
         let parts = Vec::from_iter(word.split(*separator));
         (*separator != '-' || label == Some(Label::Plural) && parts.len() == 2)
@@ -311,6 +341,7 @@ fn split_words(text: &str) -> Vec<Word<'_>> {
 struct Parser<'a> {
     text: &'a str,
     words: Vec<Word<'a>>,
+    is_invoice_field: bool,
 }
 
 impl<'a> Parser<'a> {
@@ -319,22 +350,29 @@ impl<'a> Parser<'a> {
         self.words.get(index).filter(|word| word.gap == Gap::Space).map(|word| word.text)
     }
 
+    /// Returns whether the word at `index` follows a space, and has letters but no digit.
+    fn is_plain_word(&self, index: usize) -> bool {
+        self.get_adjacent_word(index).is_some_and(|word| has_letter(word) && !has_digit(word))
+    }
+
     /// Returns the item that starts at the word `start`, and the index after it.
     fn parse_item(&self, start: usize, label: Label) -> Option<(Item<'a>, usize)> {
         let first = self.words.get(start)?;
-        let is_series = (1..=2).contains(&first.text.len())
+        let is_long_number = |text: &str| {
+            is_integer(text) && text.len() > MAX_QUANTITY_DIGIT_COUNT && !is_year(text)
+        };
+        let may_be_long =
+            label != Label::Absent && self.get_adjacent_word(start + 1).is_some_and(is_long_number);
+        let is_series = (1..=2 + usize::from(may_be_long)).contains(&first.text.len())
             && first.text.chars().all(char::is_uppercase)
-            && !PREPOSITIONS.contains(&first.text)
+            && !NON_SERIES_WORDS.contains(&first.text)
             && !NUMBER_WORDS.contains(&&*fold_text(first.text));
         let head_index = start + usize::from(is_series);
         let head = if is_series { self.get_adjacent_word(head_index)? } else { first.text };
         if !has_digit(head) || head.contains(['%', '€', '$', '£']) {
             return None;
         }
-        let min_digit_count = match label {
-            Label::Absent => MAX_QUANTITY_DIGIT_COUNT,
-            _ => 1,
-        };
+        let min_digit_count = label.get_min_digit_count();
         let mut end = head_index + 1;
         while let Some(word) = self.get_adjacent_word(end) {
             let is_joiner = matches!(word, "/" | "-");
@@ -349,17 +387,20 @@ impl<'a> Parser<'a> {
             let is_number =
                 has_digit(part) && !has_letter(part) && !may_be_date(part) && !may_be_amount(part);
             let is_next_series = self.get_adjacent_word(end + 1).is_some_and(has_digit);
-            if is_next_item || !(is_number || is_suffix && !is_next_series) {
+            let next_index = end + 1 + usize::from(is_joiner);
+            // As in `5509 12 pallets`.
+            let is_quantity = is_long_number(head)
+                && part.len() <= MAX_QUANTITY_DIGIT_COUNT
+                && self.is_plain_word(next_index);
+            if is_next_item || is_quantity || !(is_number || is_suffix && !is_next_series) {
                 break;
             }
-            end += 1 + usize::from(is_joiner);
+            end = next_index;
         }
         let item = Item {
             text: &self.text[first.start..self.words[end - 1].get_end()],
-            head: &self.text[first.start..self.words[head_index].get_end()],
-            precedes_word: self
-                .get_adjacent_word(end)
-                .is_some_and(|it| has_letter(it) && !has_digit(it)),
+            head: strip_year(&self.text[first.start..self.words[head_index].get_end()]),
+            precedes_word: self.is_plain_word(end),
             is_range_end: first.is_range_end,
         };
         Some((item, end))
@@ -373,13 +414,16 @@ impl<'a> Parser<'a> {
         label: Label,
     ) -> Option<(Item<'a>, usize)> {
         let word = self.words.get(index).filter(|word| word.gap != Gap::Break)?;
+        if may_be_amount(previous.text) && label == Label::Absent && !self.is_invoice_field {
+            return None;
+        }
         let is_range = RANGE_WORDS.contains(&word.text);
         let (mut item, end) =
             self.parse_item(index + usize::from(is_range || word.text == "/"), label)?;
         item.is_range_end |= is_range && label == Label::Plural;
         let (left, right) = (previous.text, item.text);
         let is_separated = word.gap == Gap::Separator;
-        let min_digit_count = if label == Label::Absent && !is_separated { 3 } else { 1 };
+        let min_digit_count = if is_separated { 1 } else { label.get_min_digit_count() };
         let is_item = if are_list_items(left, right, min_digit_count) {
             true
         } else if may_be_date(right)
@@ -397,7 +441,7 @@ impl<'a> Parser<'a> {
                 && (is_abbreviated
                     || have_same_format(left, right)
                         && !item.precedes_word
-                        && left.len().abs_diff(right.len()) <= 1)
+                        && (self.is_invoice_field || left.len() == right.len()))
         };
         is_item.then_some((item, end))
     }
@@ -408,19 +452,31 @@ pub(super) fn parse_groups(text: &str, is_invoice_field: bool) -> Vec<Group<'_>>
     if !has_digit(text) {
         return Vec::new();
     }
-    let parser = Parser { text, words: split_words(text) };
+    let parser = Parser { text, words: split_words(text), is_invoice_field };
     let (mut groups, mut index) = (Vec::new(), 0);
-    let (mut label, mut has_unknown_word) = (Label::Absent, false);
+    let (mut label, mut has_unknown_word, mut follows_separator) = (Label::Absent, false, false);
     while let Some(word) = parser.words.get(index) {
         if word.gap == Gap::Separator {
-            label = Label::Absent;
+            (label, follows_separator) = (Label::Absent, true);
         }
         let letters = (!has_digit(word.text)).then(|| fold_letters(word.text));
         if let Some(next_label) = letters.as_deref().and_then(parse_label) {
             (label, index) = (next_label, index + 1);
         } else if let Some((item, end)) = parser.parse_item(index, label) {
+            // As in `Invoices 88 (100.00), 89 (200.00)` or `Invoices no. 88, no. 89`.
+            let list = groups.iter_mut().rfind(|it: &&mut Group| it.label == Label::Plural);
+            if let Some(list) = list.filter(|_| follows_separator && label == Label::Absent)
+                && have_same_format(list.items[0].text, item.text)
+                && !may_be_amount(item.text)
+                && !(item.is_year()
+                    || item.may_be_quantity() && !are_close(list.items[0].text, item.text))
+            {
+                list.items.push(item);
+                (index, follows_separator) = (end, false);
+                continue;
+            }
             let mut items = vec![item];
-            index = end;
+            (index, follows_separator) = (end, false);
             while let Some((item, end)) =
                 parser.parse_next_item(&items[items.len() - 1], index, label)
             {
@@ -440,7 +496,7 @@ pub(super) fn parse_groups(text: &str, is_invoice_field: bool) -> Vec<Group<'_>>
                 Some("") => {}
                 letters => {
                     has_unknown_word |= !letters.is_some_and(|it| ANNOTATIONS.contains(&it));
-                    label = Label::Absent;
+                    (label, follows_separator) = (Label::Absent, false);
                 }
             }
             index += 1;

@@ -44,23 +44,23 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("invoice=INV-4711", "invoice=4711", Some(Number), Some(Number)),
     ("invoice=INV-4711", "invoice=4711;amount=5", None, None),
     ("invoice=INV-4711;leg=1", "invoice=4711;leg=2", Some(Number), None),
-    ("invoice=INV-4711", "invoice=Invoice no. 4711", Some(Number), Some(Number)),
+    ("invoice=INV-4711", "invoice=Invoice no. 4711", Some(Invoice), Some(Invoice)),
     ("invoice=INV-4711", "invoice=#4711", Some(Number), Some(Number)),
-    ("invoice=INV-2027-001", "invoice=Invoice INV-2027-001", Some(Number), Some(Number)),
-    ("invoice=INV-2027-001", "reference=Invoice INV-2027-001", Some(Number), Some(Number)),
+    ("invoice=INV-2027-001", "invoice=Invoice INV-2027-001", Some(Invoice), Some(Invoice)),
+    ("invoice=INV-2027-001", "reference=Invoice INV-2027-001", Some(Invoice), Some(Invoice)),
     ("invoice=A-100", "invoice=B-100", None, None),
     ("invoice=G 2027 001", "invoice=H-2027-001", None, None),
-    ("invoice=8842", "reference=Invoice 8842, thank you", Some(Number), Some(Number)),
-    ("reference=Invoice 8842", "reference=Invoice 8842;invoice=8842", Some(Number), Some(Number)),
-    ("invoice=INV-88", "reference=INV-88", Some(Number), Some(Number)),
-    ("invoice=INV-88;leg=2", "reference=INV-88", Some(Number), None),
+    ("invoice=8842", "reference=Invoice 8842, thank you", Some(Invoice), Some(Invoice)),
+    ("reference=Invoice 8842", "reference=Invoice 8842;invoice=8842", Some(Invoice), Some(Invoice)),
+    ("invoice=INV-88", "reference=INV-88", Some(Invoice), Some(Invoice)),
+    ("invoice=INV-88;leg=2", "reference=INV-88", Some(Invoice), None),
     ("reference=Freight;invoice=7", "reference=Freight", Some(Reference), Some(Reference)),
     ("reference=Freight;invoice=7", "reference=Freight;invoice=8", None, None),
     ("reference=Yard rent", "reference=YARD RENT", Some(Reference), Some(Reference)),
     ("reference=Yard rent", "reference=Yard rent;amount=5", None, None),
     ("reference=2027-001", "reference=2027-1", Some(Reference), Some(Reference)),
     ("reference=2027-1-12", "reference=2027-11-2", Some(Reference), None),
-    ("reference=INV-27-1", "reference=Invoice INV-27-1", Some(Number), Some(Reference)),
+    ("reference=INV-27-1", "reference=Invoice INV-27-1", Some(Invoice), Some(Invoice)),
     ("reference=Rent January 2027", "reference=Rent February 2027", None, None),
     ("reference=JAN-2027", "reference=JUN-2027", None, None),
     ("reference=Shuttle;shipment=S1;leg=1", "reference=Shuttle;shipment=S2;leg=1", None, None),
@@ -72,21 +72,21 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("shipment=S1;leg=1", "shipment=S1;leg=2", None, None),
     ("shipment=S1", "shipment=S2", None, None),
     ("shipment=S1", "shipment=S1;amount=5", None, None),
-    ("shipment=S1;leg=1;invoice=7", "shipment=S1;leg=1;invoice=8", Some(Shipment), None),
+    ("shipment=S1;leg=1;invoice=7", "shipment=S1;leg=1;invoice=8", Some(Shipment), Some(Shipment)),
     ("shipment=S1;reference=Loading", "shipment=S1;reference=Unloading", None, None),
     ("id=00123;invoice=A", "id=123", Some(Id), Some(Id)),
     ("id=T13-11", "id=T131-1", Some(Id), None),
     ("memo=Linehaul", "memo=Linehaul", Some(Content), None),
     ("memo=week 1", "memo=week 2", None, None),
     ("", "invoice=7", None, None),
-    ("reference=INV-9;leg=1", "reference=INV-9;leg=pickup", Some(Number), None),
-    ("reference=INV-9;shipment=S1", "reference=INV-9;shipment=SHP-1", Some(Number), None),
-    ("reference=Invoice 77", "reference=Inv. 77", Some(Number), None),
-    ("reference=Invoice 77", "reference=Invoice no. 77, reminder", Some(Number), None),
+    ("reference=INV-9;leg=1", "reference=INV-9;leg=pickup", Some(Invoice), None),
+    ("reference=INV-9;shipment=S1", "reference=INV-9;shipment=SHP-1", Some(Invoice), None),
+    ("reference=Invoice 77", "reference=Inv. 77", Some(Invoice), Some(Invoice)),
+    ("reference=Invoice 77", "reference=Invoice no. 77, reminder", Some(Invoice), Some(Invoice)),
     ("reference=Invoice 2027 001", "reference=Invoice 2027 002", None, None),
     ("reference=Invoice January 2027", "reference=Invoice February 2027", None, None),
     ("reference=Invoice Jan 2027", "reference=Invoice Feb 2027", None, None),
-    ("memo=Invoice 77", "invoice=77", Some(Number), None),
+    ("memo=Invoice 77", "invoice=77", Some(Invoice), Some(Invoice)),
     ("invoice=A-7, A-8", "invoice=A-8;amount=5", Some(Invoice), Some(Invoice)),
     ("invoice=A-7, leg 2", "invoice=A-8, leg 2", None, None),
     ("invoice=1,001", "invoice=1,002", None, None),
@@ -134,6 +134,12 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
     ("invoice=57114,00", "invoice=57115,00", None, None),
     ("reference=Invoice 5509 12 pallets", "reference=Invoice 5509", Some(Invoice), Some(Invoice)),
     ("refund_of=7", "refund_of=7;reference=Damage", Some(Reference), Some(Reference)),
+    ("invoice=88, 4711", "invoice=88;amount=5", Some(Invoice), Some(Invoice)),
+    ("memo=Invoice 2031 thanks", "memo=Invoice 2031, reminder", Some(Invoice), Some(Invoice)),
+    ("memo=Invoice 88 thanks", "memo=Invoice 88 reminder", Some(Number), Some(Number)),
+    ("reference=RE-4711 (reminder)", "reference=RE-4711 copy", Some(Number), Some(Number)),
+    ("reference=Invoice 12 Jan 2027", "reference=Invoice 12 Feb 2027;amount=5", None, None),
+    ("reference=Invoice 27 / 28", "reference=Invoice 27 / 29", None, None),
     ("refund_of=7", "refund_of=7;amount=5", None, None),
     ("refund_of=7", "refund_of=8", None, None),
     ("refund_of=7;reference=Damage", "refund_of=8;reference=Damage", None, None),
@@ -142,18 +148,19 @@ const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
 
 #[test]
 fn labelled_pairs_match_in_both_orders() {
+    let mut failures = Vec::new();
     for &(left_text, right_text, expected_in_history, expected_in_file) in PAIRS {
         let (left, right) = (parse_fields("left", left_text), parse_fields("right", right_text));
         for (earlier, new) in [(left, right), (right, left)] {
             let in_history = match_history(earlier, PaymentStatus::Saved, new);
             let in_file = find_file_duplicates(&[(0, earlier), (1, new)]);
-            assert_eq!(
-                (in_history.map(|probe| probe.criterion), in_file.get(&1).map(|found| found.0)),
-                (expected_in_history, expected_in_file),
-                "{earlier:?}, then {new:?}"
-            );
+            let actual = (in_history.map(|probe| probe.criterion), in_file.get(&1).map(|it| it.0));
+            if actual != (expected_in_history, expected_in_file) {
+                failures.push(format!("{left_text} and {right_text}: {actual:?}"));
+            }
         }
     }
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 /// Returns the `pairs` whose verdict is not `expected` in some order, in the history or in one file.
@@ -201,6 +208,9 @@ fn list_single_forms() -> Vec<String> {
     ];
     let sentences = [
         "Invoice 5509, 12 pallets",
+        "Invoice 5509 12 pallets",
+        "Invoice 5509, 1250.00",
+        "Invoice 5509/04.01.2026",
         "Invoice 5509 / 04.01.2026",
         "Invoice 5509 of 4 January 2026",
         "Invoice 5509, EUR 1,250.00",
@@ -226,6 +236,8 @@ fn list_list_forms() -> Vec<String> {
         "Invoices 5508,5509",
         "Invoices 998, 5509, 10001",
         "Invoices 5507-5511",
+        "Invoices no. 5508, no. 5509",
+        "Invoices 5508 (1.00), 5509 (2.00)",
         "Invoices 5507 to 5511",
         "Invoice 5508 + 5509",
         "Invoice 5508, invoice 5509",
