@@ -60,7 +60,8 @@ A payment records up to five more fingerprints, and the index is built again onc
 |---|---|
 | Check each request again just before it is sent | Not built. It doubles the checks, and a file of equal fees reads all its own earlier rows for each request. |
 | A lock for a run | Not built. A killed run or an open question would block every clerk. |
-| **Each response has the next `check_version`** | Chosen. A run without a conflict checks once. After a conflict it checks a quarter as many of its remaining rows, so that a busy console cannot starve it. |
+| One counter, which each response advances | Built first. Twelve concurrent runs of one row each outdated each other, and finished 1,406 and 1,616 runs in 120 s at a load average of about 170. A scenario needs 3,000. |
+| **The leader keeps the run id and the fingerprints of the last 1,024 checked requests** | Chosen. Only a matching request of another run outdates a check, and one of over 64 rows matches all. A run without a conflict checks once. After a conflict it checks a quarter as many of its remaining rows, so that a busy console cannot starve it. |
 
 The version counts only submissions that carry one. Counting all would let an ERP's steady payments outdate every check.
 

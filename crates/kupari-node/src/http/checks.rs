@@ -1,18 +1,18 @@
 //! The comparison of payments with the member's earlier ones, before they are submitted.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    BulkRequest, Direction, DuplicateCriterion, DuplicateQuery, NewPayment, Order, PaymentCheck,
-    PaymentCheckList, PaymentPage, Problem,
+    self as json, BulkRequest, Direction, DuplicateCriterion, DuplicateQuery, NewPayment, Order,
+    PaymentCheck, PaymentCheckList, PaymentPage, Problem,
 };
 use kupari_protocol::api::{
-    CheckVersion, Failure, HoldReason, ListQuery, Listing, Operation, PaymentError, PaymentRequest,
-    PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError, Response,
-    WaitingOn,
+    CheckHashes, CheckVersion, Failure, HoldReason, ListQuery, Listing, Operation, PaymentError,
+    PaymentRequest, PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError,
+    Response, WaitingOn,
 };
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
@@ -31,12 +31,14 @@ use super::search::{
 use super::{Api, ApiState};
 use crate::clock::read_unix_time_ms;
 use crate::reports::{
-    Filter, FingerprintMap, InvoiceGroups, PaymentFields, PaymentSelector, Probe, Row, Search,
-    SearchCursor, find_file_duplicates,
+    Filter, Fingerprint, FingerprintMap, InvoiceGroups, PaymentFields, PaymentSelector, Probe, Row,
+    Search, SearchCursor, find_file_duplicates, list_invoices,
 };
 
 /// The number of matching payments that one page of the search holds.
 const PAGE_LIMIT: usize = 2_000;
+/// The fingerprints of a bulk request are computed on a thread of the server, which this limits.
+const MAX_HASHED_ROW_COUNT: usize = 64;
 
 /// The newest payment with each fingerprint.
 type Matches = FingerprintMap<Arc<Row<'static>>>;
@@ -65,7 +67,7 @@ pub(super) async fn check_payments(
     let (requests, _reservations) = read_rows(&api.0, caller.clone(), body).await?;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
-    let check_version = format_check_version(listing.check_version);
+    let check_version = hex::encode(encode(&listing.check_version));
     let id_failures = fetch_id_failures(&api, &requests).await?;
     let payments = find_payments(&api, &requests).await?;
     let shared_api = api.0.clone();
@@ -140,8 +142,28 @@ async fn run_blocking<T: Send + 'static>(
     api.search_threads.acquire_permit().await?.run_blocking(task).await
 }
 
-pub(super) fn format_check_version(version: CheckVersion) -> String {
-    hex::encode(encode(&version))
+/// Returns the version and the run id in the `check_version` of a bulk request. That of a check starts a run.
+pub(super) fn parse_run_version(text: &str) -> Result<(CheckVersion, u64), RequestError> {
+    let run_version = hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok());
+    run_version.map_or_else(|| Ok((parse_check_version(text)?, rand::random())), Ok)
+}
+
+/// Returns `None` if `payments` are many, or one lists documents, which a run checks one by one.
+pub(super) fn compute_check_hashes(payments: &[PaymentRequest]) -> Option<CheckHashes> {
+    let lists_documents =
+        |it: &PaymentRequest| !list_invoices(&it.remittance, &it.options.metadata).is_empty();
+    if payments.len() > MAX_HASHED_ROW_COUNT || payments.iter().any(lists_documents) {
+        return None;
+    }
+    let (mut recorded, mut probed) = (Vec::new(), Vec::new());
+    for fields in payments.iter().map(get_fields) {
+        let fingerprints =
+            fields.list_fingerprints(&BTreeMap::new(), json::PaymentStatus::Queued, true);
+        recorded.extend(fingerprints.into_iter().map(Fingerprint::get_hash));
+        let probes = fields.list_probes(DuplicateCriterion::DEFAULT);
+        probed.extend(probes.into_iter().map(|probe| probe.fingerprint.get_hash()));
+    }
+    Some(CheckHashes { recorded, probed })
 }
 
 /// A malformed `text` is the version of no check, and so is outdated.

@@ -12,9 +12,10 @@ use kupari_client::api::{
     Payment, PaymentStatus, Problem, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
-    FundsPolicy, Operation, PaymentOptions, PaymentRequest, Permission, Priority, QueueRequest,
-    Request, RequestError, Response,
+    CheckScope, FundsPolicy, Operation, PaymentOptions, PaymentRequest, Permission, Priority,
+    QueueRequest, Request, RequestError, Response,
 };
+use kupari_types::encoding::encode;
 use kupari_types::text::is_equivalent;
 use kupari_types::{AccountId, Genesis, Remittance};
 use serde::Deserialize;
@@ -23,7 +24,7 @@ use utoipa::IntoParams;
 use super::account::{call_for_acknowledgement, confirm_account_count, count_known_accounts};
 use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
-use super::checks::{format_check_version, parse_check_version};
+use super::checks::{compute_check_hashes, parse_check_version, parse_run_version};
 use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
@@ -54,8 +55,8 @@ pub(super) struct SubmitParameters {
     #[serde(default)]
     atomic: bool,
     /// From a check of the payments, or from the response to the previous request that relied on that
-    /// check. A request with a new `id` gets `check_outdated` if another submission with this
-    /// parameter, or a change of leader, has followed.
+    /// check. A request with a new `id` gets `check_outdated` if a change of leader has followed, or
+    /// another submission with this parameter that may have a duplicate of one of its rows.
     #[param(nullable = false)]
     check_version: Option<String>,
 }
@@ -178,11 +179,12 @@ pub(super) async fn submit_bulk(
     }
 
     let (payments, WaitMs(wait_ms)) = (requests, parameters.wait);
-    let check_version = parameters.check_version.as_deref().map(parse_check_version).transpose()?;
-    let request = match check_version {
+    let check = parameters.check_version.as_deref().map(parse_run_version).transpose()?;
+    let request = match check {
         None => QueueRequest::Submit { payments, wait_ms },
-        Some(check_version) if is_version_9_active(&api) => {
-            QueueRequest::SubmitCheckedBulk { payments, check_version, wait_ms }
+        Some((check_version, run_id)) if is_version_9_active(&api) => {
+            let scope = CheckScope { run_id, hashes: compute_check_hashes(&payments) };
+            QueueRequest::SubmitCheckedBulk { payments, check_version, scope, wait_ms }
         }
         Some(_) => {
             let reason = "format version 9, which check_version needs in a bulk request";
@@ -198,12 +200,7 @@ pub(super) async fn submit_bulk(
             Err(ApiError(error)) => BulkResult::Rejected { error },
         }
     });
-    let data = Vec::from_iter(results);
-    let has_new_payment =
-        data.iter().any(|result| matches!(result, BulkResult::Accepted(it) if !it.replayed));
-    let check_version = check_version.map(|(term, count)| {
-        format_check_version((term, count.saturating_add(has_new_payment.into())))
-    });
+    let (data, check_version) = (results.collect(), check.map(|it| hex::encode(encode(&it))));
     Ok(reservation.into_json_response(&BulkResponse { data, check_version }))
 }
 

@@ -27,6 +27,11 @@ impl Fingerprint {
         Self { hash, mask, refund_tag: refunded_sequence.map_or(0, create_tag) }
     }
 
+    /// Returns the hash, which matching fingerprints share.
+    pub fn get_hash(self) -> u64 {
+        self.hash
+    }
+
     fn is_match(self, other: Self) -> bool {
         let tags = [self.refund_tag, other.refund_tag];
         self.hash == other.hash

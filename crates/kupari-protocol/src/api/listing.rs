@@ -48,6 +48,24 @@ pub struct Listing {
 /// The leader's term, and the number of checked submissions that it has accepted.
 pub type CheckVersion = (Term, u64);
 
+/// Narrows the submissions that outdate the check of a request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckScope {
+    /// Requests with one value rely on one check, and do not outdate each other.
+    pub run_id: u64,
+    /// Without them, the request conflicts with that of every other run.
+    pub hashes: Option<CheckHashes>,
+}
+
+/// The fingerprints of a request's payments under the duplicate rule.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckHashes {
+    /// A later request that probes for one of these may repeat a payment.
+    pub recorded: Vec<u64>,
+    /// What an earlier duplicate has recorded.
+    pub probed: Vec<u64>,
+}
+
 impl Listing {
     /// Fails if the history may lack a saved payment to `payee`. With `None`, it considers every payee
     /// that is not reconciled.

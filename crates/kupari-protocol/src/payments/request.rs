@@ -4,7 +4,7 @@ use kupari_types::AccountId;
 
 #[cfg(doc)]
 use crate::api::*;
-use crate::api::{CheckVersion, ListQuery, PaymentRequest};
+use crate::api::{CheckScope, CheckVersion, ListQuery, PaymentRequest};
 use crate::formats::define_tagged_enum;
 
 define_tagged_enum! {
@@ -76,13 +76,14 @@ define_tagged_enum! {
             /// The number of ids that had failed when that log ended.
             failure_count: u64,
         } = 17,
-        /// A [`QueueRequest::SubmitChecked`] of several payments. It needs format version 9. If a result
-        /// is no replay, the second part of [`Listing::check_version`] has grown by one.
+        /// A [`QueueRequest::SubmitChecked`] of several payments. It needs format version 9.
         SubmitCheckedBulk {
             /// The payments.
             payments: Vec<PaymentRequest>,
-            /// With any new id, any other [`Listing::check_version`] causes [`RequestError::CheckOutdated`].
+            /// With any new id, a later submission within `scope` causes [`RequestError::CheckOutdated`].
             check_version: CheckVersion,
+            /// Which later submissions may have duplicates of `payments`.
+            scope: CheckScope,
             /// How long to wait for a final status.
             wait_ms: u32,
         } = 160,

@@ -1,6 +1,6 @@
 //! Keeps a run from paying on an outdated duplicate check.
 //!
-//! Each request carries the `check_version` of the check, and its response has the next one. So a run
+//! Each request carries the `check_version` of the check, and its response has the one for the run's next request. So a run
 //! that overlaps with no other checked submission checks its file once. After `check_outdated`, it
 //! checks its remaining rows again.
 

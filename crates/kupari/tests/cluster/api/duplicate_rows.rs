@@ -267,13 +267,15 @@ async fn bulk_request_needs_the_current_check_version() {
         result.await.map(|(_, version)| version.unwrap()).map_err(|error| error.code())
     };
     let first = client.get_check_version().await.unwrap();
+    // Equal payments with only an id are likely duplicates, unless they are rows of one run.
     let second = submit_ids(&["a", "b"], &first).await.unwrap();
     assert_eq!(submit_ids(&["a", "c"], &first).await, Err(Some(ErrorCode::CheckOutdated)));
-    // A repeat succeeds, but does not renew its version.
-    assert_eq!(submit_ids(&["a", "b"], &first).await, Ok(first));
-    let third = submit_ids(&["a", "c"], &second).await.unwrap();
-    assert_eq!(third, client.get_check_version().await.unwrap());
-    assert_eq!(get_spent_amount(&cluster).await, 300);
+    let repeated = submit_ids(&["a", "b"], &first).await.unwrap();
+    assert_eq!(submit_ids(&["c"], &repeated).await, Err(Some(ErrorCode::CheckOutdated)));
+    submit_ids(&["a", "c"], &second).await.unwrap();
+    let unrelated = [cluster.create_payment("d", 1, 5)];
+    client.submit_checked(&unrelated, Duration::from_secs(30), false, Some(&first)).await.unwrap();
+    assert_eq!(get_spent_amount(&cluster).await, 305);
 }
 
 #[tokio::test]
