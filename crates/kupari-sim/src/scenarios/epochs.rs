@@ -322,11 +322,11 @@ fn unbonded_keys_do_not_deceive_a_member_that_returns_several_handovers_late() -
     simulation.start_member(late_member)?;
     simulation.run_for(3_000)?;
     simulation.crash_member(late_member);
-    simulation.pass_motion(Motion::SetFaultTolerance(2))?;
-    simulation.run_for(1_000)?;
     for member in leavers {
         simulation.submit_as_owner(member, OwnerAction::Leave)?;
     }
+    simulation.run_for(1_000)?;
+    simulation.pass_motion(Motion::SetFaultTolerance(2))?;
     simulation.wait_for_bond(leavers[0])?;
     simulation.pay_and_wait(PAYER, late_member)?;
 
