@@ -39,7 +39,17 @@ impl MemoryLedger {
 
     /// Executes the next block at `time_ms`, in milliseconds since the Unix epoch.
     pub fn produce_block(&mut self, time_ms: u64) -> ExecutedBlock {
+        self.produce_block_while(time_ms, |_| {})
+    }
+
+    /// Like [`Self::produce_block`], and calls `admit` when the ledger process would be storing that block.
+    pub fn produce_block_while(
+        &mut self,
+        time_ms: u64,
+        admit: impl FnOnce(&mut Mempool),
+    ) -> ExecutedBlock {
         let executed = self.contract.execute_block(time_ms, self.mempool.select_transactions());
+        admit(&mut self.mempool);
         self.mempool.finish_block(&executed);
         self.view = executed.view.clone();
         executed

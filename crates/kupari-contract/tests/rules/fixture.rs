@@ -1,6 +1,6 @@
 //! A ledger together with every member's keys.
 
-use kupari_contract::{AdmissionError, ExecutedBlock, MemoryLedger};
+use kupari_contract::{AdmissionError, AuthenticatedTransaction, ExecutedBlock, MemoryLedger};
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
     AccountView, FormatVersion, FraudProof, SignedTransaction, Transaction, TransferKind,
@@ -184,7 +184,17 @@ impl Fixture {
 
     /// Produces one block, and checks conservation and solvency after it.
     pub fn produce_block(&mut self) -> ExecutedBlock {
-        let executed = self.ledger.produce_block(self.get_height() * 1_000);
+        self.produce_block_while(Vec::new())
+    }
+
+    /// Like [`Self::produce_block`], and submits `transactions` during that block.
+    pub fn produce_block_while(&mut self, transactions: Vec<SignedTransaction>) -> ExecutedBlock {
+        let executed = self.ledger.produce_block_while(self.get_height() * 1_000, |mempool| {
+            for signed in transactions {
+                let result = AuthenticatedTransaction::new(mempool.membership(), signed);
+                _ = result.and_then(|transaction| mempool.admit_transaction(transaction));
+            }
+        });
         self.network.membership = self.ledger.contract().membership().clone();
         let mut returned_sum = 0;
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());

@@ -4,6 +4,7 @@ mod accounts;
 mod admissions;
 mod checkpoints;
 mod closing;
+mod dishonest_member;
 mod fixture;
 mod fraud;
 mod generated;
