@@ -1,4 +1,3 @@
-# open:
 """Statements and receipts stay available, and only a pair needs other members to serve reads after a restart (docs/limits.md).
 
 The other firms are gone for good, and the last one, which has three nodes, dissolves the network as the manual says.

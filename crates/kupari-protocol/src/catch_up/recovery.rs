@@ -154,10 +154,16 @@ impl LockRecovery {
             self.send_queries(step);
         }
         let report_count = step.membership.committee.count_members(&self.reporters);
-        if report_count < step.membership.committee.quorum_size() {
+        let has_quorum = report_count >= step.membership.committee.quorum_size();
+        // No chain of a dissolved network advances after its last seal, and no quorum will return.
+        let view = step.state().ledger();
+        let is_final =
+            view.governance.is_dissolved && view.iter_sealing_accounts().next().is_none();
+        if !has_quorum && !is_final {
             return false;
         }
-        let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + GRACE_MS);
+        let grace_ms = if has_quorum { GRACE_MS } else { QUERY_TIMEOUT_MS };
+        let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + grace_ms);
         if report_count < step.membership.committee.member_count() && !step.poll_deadline(finish_ms)
         {
             return false;

@@ -1,0 +1,13 @@
+# After a dissolution, a restart made a firm's records unreadable
+
+**Found by** a model that tested membership and the contract.
+
+**How it showed.** The feed, statements and receipts answered 503 for good after a restart with intact disks.
+
+**Cause.** Every read waits for the recovery, which needs the reports of a quorum.
+
+**Fix.** Once the network is dissolved and its last seal has ended, no chain can advance. The recovery then waits 2 s for whoever still runs, and ends.
+
+**Cost.** Old disks are then not noticed. A pair still needs witnesses to elect a leader.
+
+**Tests.** `membership/history_unreadable_after_dissolution`.
