@@ -7,6 +7,7 @@ pub(crate) mod evidence;
 pub(crate) mod fetch_queue;
 mod format_version;
 pub(crate) mod handler;
+pub(crate) mod kept_headers;
 pub(crate) mod ledger_cut;
 pub(crate) mod membership;
 pub(crate) mod message;
@@ -30,6 +31,7 @@ use kupari_types::{AccountId, Batch, CertificateVerifier, Membership};
 
 use self::conflicts::Conflicts;
 use self::fetch_queue::FetchQueue;
+use self::kept_headers::KeptHeaders;
 use self::named_blocks::NamedBlocks;
 use self::pages::Pages;
 use self::preverifier::Preverifier;
@@ -45,6 +47,7 @@ const CERTIFICATE_CAPACITY: usize = 3_500;
 pub(crate) struct Chain {
     pub view_age: ViewAge,
     pub recent: RecentBatches,
+    pub kept_headers: KeptHeaders,
     pub conflicts: Conflicts,
     pub named_blocks: NamedBlocks,
     pub fetch_queue: FetchQueue,
@@ -73,6 +76,7 @@ impl Chain {
         Self {
             view_age: ViewAge::default(),
             recent: RecentBatches::new(member_count, step.tuning.recent_bytes),
+            kept_headers: KeptHeaders::default(),
             conflicts: Conflicts::new(member_count),
             named_blocks: NamedBlocks::default(),
             fetch_queue: FetchQueue::default(),

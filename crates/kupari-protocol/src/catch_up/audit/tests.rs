@@ -6,6 +6,7 @@ use super::*;
 use crate::Effect;
 use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
+use crate::chain::kept_headers::keep_recent_headers;
 use crate::chain::rules::endorse_bundle;
 use crate::history::{HistoryBody, HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
 use crate::message::{CatchUpMessage, PeerMessage};
@@ -106,6 +107,32 @@ impl Fixture {
             proof.inspect(|proof| proof.verify(&step.membership, &mut chain.verifier).unwrap());
         matches!(proof, Some(FraudProof::DoubleSpend(_)))
     }
+}
+
+#[test]
+fn applied_header_goes_to_the_history_only_around_the_end_of_a_link() {
+    let mut fixture = Fixture::new();
+    let apply_payments = |fixture: &mut Fixture, count| {
+        for _ in 0..count {
+            let batch = Arc::new(fixture.network.pay(&mut fixture.payer_cut, PAYER, &[(PEER, 1)]));
+            let head = fixture.payer_cut.get_head(PAYER).unwrap().clone();
+            _ = apply_certified(
+                &mut fixture.step,
+                &mut fixture.chain,
+                Vec::new(),
+                vec![(batch, head)],
+            )
+            .unwrap();
+        }
+        fixture.chain.kept_headers.count_queued()
+    };
+    assert_eq!(apply_payments(&mut fixture, 3), 0);
+    fixture.step.peers.set_connected(PEER, false);
+    keep_recent_headers(&mut fixture.step, &mut fixture.chain, PEER);
+    assert_eq!(apply_payments(&mut fixture, 0), 3);
+    assert_eq!(apply_payments(&mut fixture, 30), 3 + MAX_LOCKED_HEADERS + 1);
+    keep_recent_headers(&mut fixture.step, &mut fixture.chain, PEER);
+    assert_eq!(apply_payments(&mut fixture, 0), 33);
 }
 
 #[test]
