@@ -12,7 +12,8 @@ A cancellation no longer logs an id with U+0000, which could pass for a revocati
 
 **Rejected.** Refusing a revoked name for good would lock out a firm that has already replaced its `admin` token under that name. A creation time in the secret would depend on the clock of the machine that creates it.
 
-**Cost.** Four `stat` calls per second on each node. Before format version 9 nothing is registered, so only the second symptom is fixed then, and only while a node still has the token in its file.
+**Cost.** Four `stat` calls per second on each node. Before format version 9 only the leader's memory has the presented tokens. A revocation then misses a node that has been down since the leader changed,
+and a restore suspends payments only if a node still has the token in its file.
 
 **Tests.** `revocation_covers_each_secret_that_had_the_name_and_each_name_of_those`, `record/repro_restore_forgets_approval_after_revocation.py`, and in `controls/`:
 `repro_revocation_misses_other_nodes.py`, `repro_revocation_misses_stopped_node.py` and `repro_restore_drops_approval_of_revoked_token.py`.

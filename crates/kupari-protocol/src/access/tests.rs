@@ -94,15 +94,21 @@ fn saved_payment_of_version_8_loses_only_the_actions_that_the_history_cannot_enc
 #[test]
 fn revocation_covers_each_secret_that_had_the_name_and_each_name_of_those() {
     let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
-    let mut view = (**step.state().ledger()).clone();
-    Arc::make_mut(&mut view.governance).upgrade.active_version = 9;
-    step.record(ChainRecord::ObserveView(view.into()));
     let create_credential =
         |name: &str, byte| Credential { name: name.into(), hash: [byte; 32], is_configured: true };
     let mut revocations = Revocations::default();
     for (name, byte) in [("erp", 1), ("erp", 2), ("alias", 2), ("other", 3)] {
         revocations.register_token(&mut step, &create_credential(name, byte));
     }
+    revocations.register_token(&mut step, &create_credential("early", 9));
+    revocations.revoke_token(&mut step, &Actor::default(), "early".into(), None).unwrap();
+    assert!(authenticate(&step, create_credential("early", 9)).is_err());
+    assert!(step.state().access.configured_tokens.is_empty(), "version 8 has no such record");
+    let mut view = (**step.state().ledger()).clone();
+    Arc::make_mut(&mut view.governance).upgrade.active_version = 9;
+    step.record(ChainRecord::ObserveView(view.into()));
+    revocations.record_tokens(&mut step);
+    assert_eq!(step.state().access.configured_tokens.len(), 4);
     let mut request = create_request("id", 5);
     request.options.created_by = "alias".into();
     step.record(create_acceptance(request.clone()));

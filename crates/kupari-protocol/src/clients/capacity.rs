@@ -67,7 +67,8 @@ impl ReservedFunds {
             return true;
         }
         let amount = self.amount + u128::from(request.amount);
-        let is_payable = amount <= state.get_available_balance()
+        let is_payable = amount.max(request.get_required_amount().into())
+            <= state.get_available_balance()
             && request.options.process_after_ms.is_none_or(|due_ms| due_ms <= now_ms)
             && !request
                 .options
@@ -86,7 +87,7 @@ mod tests {
     use kupari_types::{AccountId, Remittance};
 
     use super::*;
-    use crate::api::PaymentOptions;
+    use crate::api::{AtomicGroup, PaymentOptions};
 
     #[test]
     fn full_queue_admits_expired_payments_up_to_the_reserve() {
@@ -98,6 +99,22 @@ mod tests {
         let request = PaymentRequest { remittance, payee: AccountId(1), amount: 1, options };
         let results = [(); 3].map(|()| size.admit_payment(&step, &mut funds, &request));
         assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn reserve_takes_no_row_of_an_unfunded_atomic_group() {
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+        step.tuning.max_queued_payments = 1;
+        let (mut size, mut funds) = (QueueSize::new(&step), ReservedFunds::default());
+        let results = [(0, 100), (1, 1)].map(|(index, amount)| {
+            let remittance = Remittance::new(index.to_string(), String::new());
+            let mut request =
+                PaymentRequest { remittance, payee: AccountId(1), amount, options: <_>::default() };
+            request.options.controls_mut().group =
+                Some(AtomicGroup { nonce: 1, index, payment_count: 2, total_amount: 101 });
+            size.admit_payment(&step, &mut funds, &request)
+        });
+        assert_eq!(results, [true, false]);
     }
 
     #[test]
