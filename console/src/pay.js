@@ -58,7 +58,7 @@ function isRejection(error) {
 
 /**
  * Returns whether the member has found the payment's id unused, and has refused its amount or payee.
- * @param {ApiError} error
+ * @param {{code: string, field?: string | undefined}} error
  */
 function isRefusalOfUnusedId({ code, field }) {
   return (
@@ -342,7 +342,7 @@ export class PaymentForm {
         this.#repeatReview(stored, ID_TAKEN_TEXT);
       } else if (existing) {
         void this.#followPayment(stored, existing, false);
-      } else if (error && error.code !== "limit_exceeded") {
+      } else if (error && !isRefusalOfUnusedId(error) && error.code !== "payee_closed") {
         // A limit may admit an earlier request that is still on its way, so only a submission decides that.
         this.#restoreForm(stored, `Not paid. ${describeError(new ApiError(error))}`);
       } else {

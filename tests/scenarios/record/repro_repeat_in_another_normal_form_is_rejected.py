@@ -1,4 +1,3 @@
-# open:
 """The repeat of a saved payment in NFD gets 400 `invalid_field` if decomposition takes a text or the id over its limit.
 
 docs/api.md treats both normal forms as one request, and says that a rejected request has not used its id.

@@ -267,6 +267,10 @@ async fn add_limit_errors(
     else {
         return Err(ApiError::unexpected_response());
     };
+    // A client would take such a row for one that is not paid.
+    if errors.contains(&Some(PaymentError::UnverifiableRefund)) {
+        return Err(PaymentError::UnverifiableRefund.into());
+    }
     for (check, error) in checks.into_iter().zip(errors) {
         check.error = error.map(|error| ApiError::from(error).0.into());
     }

@@ -1,5 +1,6 @@
 //! Submission, lookup and cancellation of the member's own payments.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use axum::Json;
@@ -12,12 +13,12 @@ use kupari_client::api::{
     Payment, PaymentStatus, Problem, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
-    CheckScope, FundsPolicy, Operation, PaymentOptions, PaymentRequest, Permission, Priority,
-    QueueRequest, Request, RequestError, Response,
+    CheckScope, FundsPolicy, MAX_METADATA_BYTES, Operation, PaymentOptions, PaymentRequest,
+    Permission, Priority, QueueRequest, Request, RequestError, Response,
 };
 use kupari_types::encoding::encode;
-use kupari_types::text::is_equivalent;
-use kupari_types::{AccountId, Genesis, Remittance};
+use kupari_types::text::{is_equivalent, normalize_text};
+use kupari_types::{AccountId, Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -208,7 +209,41 @@ fn is_payee_unknown<T>(result: &Result<T, ApiError>) -> bool {
     matches!(result, Err(ApiError(problem)) if problem.code == ErrorCode::UnknownPayee)
 }
 
-pub(super) fn convert_request(api: &Api, payment: NewPayment) -> Result<PaymentRequest, ApiError> {
+/// Replaces each text that exceeds its limit by its NFC form. Both forms are the same request, so a
+/// repeat that was decomposed on its way must not be rejected.
+fn compose_long_texts(payment: &mut NewPayment) {
+    let NewPayment { id, reference, memo, invoice, shipment, leg, metadata, .. } = payment;
+    // Composition joins at most four characters, so a longer text is not worth normalizing.
+    let compose_text = |text: &mut String, length: usize, limit: usize| {
+        if (limit + 1..=4 * limit).contains(&length) {
+            *text = normalize_text(text).into_owned();
+        }
+    };
+    let id_length = id.len();
+    compose_text(id, id_length, MAX_ID_BYTES);
+    for (text, (_, limit)) in
+        [reference, memo, invoice, shipment, leg].into_iter().zip(REMITTANCE_TEXTS)
+    {
+        let char_count = text.chars().count();
+        compose_text(text, char_count, limit);
+    }
+    let metadata_bytes = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
+    if (MAX_METADATA_BYTES + 1..=4 * MAX_METADATA_BYTES).contains(&metadata_bytes) {
+        let composed = metadata
+            .iter()
+            .map(|(key, value)| [key, value].map(|it| normalize_text(it).into_owned()).into());
+        let composed: BTreeMap<_, _> = composed.collect();
+        if composed.len() == metadata.len() {
+            *metadata = composed;
+        }
+    }
+}
+
+pub(super) fn convert_request(
+    api: &Api,
+    mut payment: NewPayment,
+) -> Result<PaymentRequest, ApiError> {
+    compose_long_texts(&mut payment);
     if payment.id.is_empty() {
         return Err(ApiError::new(ErrorCode::MissingField, "id", "id is required"));
     } else if matches!(payment.id.as_str(), "." | "..") {

@@ -12,7 +12,8 @@ use kupari_types::{AccountId, MAX_ID_BYTES, Membership, REMITTANCE_TEXTS, Remitt
 use super::{AtomicGroup, PaymentControls, TokenName};
 
 const MAX_METADATA_ENTRIES: usize = 16;
-const MAX_METADATA_BYTES: usize = 1_024;
+/// The limit on the keys and values of one payment's metadata.
+pub const MAX_METADATA_BYTES: usize = 1_024;
 
 /// A payment as a client submits it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
