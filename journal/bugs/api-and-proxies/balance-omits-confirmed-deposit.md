@@ -6,7 +6,7 @@
 
 **Cause.** The node answered from the ledger's result, before its member had committed that block.
 
-**Fix.** It answers 201 only once the balance's `ledger_height` has reached the block, and 202 if `wait` ends first.
+**Fix.** It answers 201 only once the balance's `ledger_height` has reached the block, and 202 if that takes longer than both `wait` and 3 s.
 
 **Cost.** The answer takes one commit longer. It also waits while the member fetches the statement of an earlier settlement.
 

@@ -13,6 +13,9 @@ The console also tells an approver that a payment is a hold, or was suspended by
 A cancellation still needs no total. It pays nothing, and a client relies on it after a timeout, when it may know nothing but an id.
 
 **Cost.** A program that approved or released a group through one id gets 409 until it adds the sum. Approving by one id scans the queue for the other ids.
-No format changed: the leader's refusal is an existing error. So `POST /v1/approvals` is unchecked while a node of release 8f61887e leads.
+No format changed: the leader's refusal is an existing error.
 
-**Tests.** `approval_and_release_cover_no_more_than_their_caller_names`, `controls/repro_approval_pays_unshown_atomic_rows.py`, and two cases in `console/test/controls.test.js`.
+**During an upgrade.** The first fix let the leader refuse at once. A model that tested the upgrade found that a follower of release 8f61887e, which sends one id, then got a permanent error,
+and an old leader checked nothing. So until format version 9 the node that takes the call checks it, by a scan of the queue. A node of the old release keeps the bug until it is upgraded.
+
+**Tests.** `approval_and_release_cover_no_more_than_their_caller_names`, `controls/repro_approval_pays_unshown_atomic_rows.py`, `operator/repro_atomic_approval_differs_during_upgrade.py`, and two cases in `console/test/controls.test.js`.

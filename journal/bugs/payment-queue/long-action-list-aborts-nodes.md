@@ -11,4 +11,4 @@ A payment that earlier records have made too large loses just enough of its olde
 
 **Cost.** Those dropped actions are not in the audit log. A second suspension of a long queue writes one history entry per payment.
 
-**Tests.** `limits/repro_long_action_list_crashes_every_restart.py`, and two cases in `access/tests.rs`.
+**Tests.** `limits/repro_long_action_list_crashes_every_restart.py`, `operator/repro_log_with_oversized_payment_aborts_upgraded_node.py`, and two cases in `access/tests.rs`.

@@ -1,4 +1,3 @@
-# open:
 """A client that polls `POST /v1/deposits` with `wait=0s` gets 202 indefinitely, although a block has executed the deposit.
 
 docs/api.md: "The call answers 201 once a block has executed the deposit. If it answers 202, repeat it."

@@ -2,6 +2,8 @@
 //!
 //! Both apply to a whole atomic request, so the caller must name all of it: by its sum, or by all ids.
 
+use std::collections::HashMap;
+
 use axum::Json;
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -13,6 +15,7 @@ use kupari_protocol::api::{
     MAX_LIST_LIMIT, MAX_SUBMIT_PAYMENTS, Operation, PaymentError, Permission, RequestError,
     Response,
 };
+use kupari_types::text::normalize_text;
 
 use super::account::expect_acknowledgement;
 use super::authorization::Caller;
@@ -20,6 +23,7 @@ use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::payments::{fetch_changeable_payment, fetch_payment};
+use super::receipts::is_version_9_active;
 use super::search::{ROW_BYTES, fetch_page};
 use super::{Api, ApiState};
 use crate::reports::{Filter, Search, SearchCursor};
@@ -44,7 +48,10 @@ pub(super) async fn approve_payment(
     let payment = fetch_payment(&api, id.clone()).await?;
     check_total(&payment, query)?;
     let ids = match payment.private.atomic_id {
-        Some(atomic_id) => list_queued_ids(&api, atomic_id).await?,
+        atomic_id @ Some(_) => {
+            let rows = list_atomic_rows(&api, Filter { atomic_id, ..Filter::default() }).await?;
+            rows.into_iter().map(|(id, _)| id).collect()
+        }
         None => vec![id.clone()],
     };
     execute_approval(&api, &caller, ids).await?;
@@ -67,19 +74,46 @@ fn check_total(payment: &Payment, query: ActionQuery) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorCode::AtomicMismatch, "atomic_total_minor", detail))
 }
 
-/// Returns the ids of the queued payments of the atomic request `atomic_id`.
-async fn list_queued_ids(api: &Api, atomic_id: String) -> Result<Vec<String>, ApiError> {
-    let (status, atomic_id) = (Some(PaymentStatus::Queued), Some(atomic_id));
+/// Returns the id and the group's nonce of each queued payment that `filter` selects and that has a group.
+async fn list_atomic_rows(api: &Api, filter: Filter) -> Result<Vec<(String, u64)>, ApiError> {
     let (filter, limit) =
-        (Filter { status, atomic_id, ..Filter::default() }, MAX_LIST_LIMIT as usize);
+        (Filter { status: Some(PaymentStatus::Queued), ..filter }, MAX_LIST_LIMIT as usize);
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
-    let (mut ids, mut next_cursor) = (Vec::new(), Some(SearchCursor::new(Order::Oldest)));
+    let (mut rows, mut next_cursor) = (Vec::new(), Some(SearchCursor::new(Order::Oldest)));
     while let Some(cursor) = next_cursor {
-        let rows;
-        (rows, next_cursor) = fetch_page(api, Search::new(filter.clone(), cursor, limit)).await?;
-        ids.extend(rows.into_iter().filter_map(|row| Some(row.remittance?.into_owned().id)));
+        let page;
+        (page, next_cursor) = fetch_page(api, Search::new(filter.clone(), cursor, limit)).await?;
+        rows.extend(page.into_iter().filter_map(|row| {
+            let nonce = row.options?.get_group()?.nonce;
+            Some((row.remittance?.into_owned().id, nonce))
+        }));
     }
-    Ok(ids)
+    Ok(rows)
+}
+
+/// Fails if `ids` has only a part of a queued atomic request. From format version 9, the leader checks that.
+async fn check_complete_requests(api: &Api, ids: &[String]) -> Result<(), ApiError> {
+    let rows = list_atomic_rows(api, Filter::default()).await?;
+    let indexes_by_id =
+        HashMap::<_, _>::from_iter(ids.iter().map(|id| normalize_text(id)).zip(0..));
+    let find_index = |id: &str| indexes_by_id.get(&*normalize_text(id)).copied();
+    let indexes_by_nonce = HashMap::<_, _>::from_iter(
+        rows.iter().filter_map(|(id, nonce)| Some((*nonce, find_index(id)?))),
+    );
+    let mut omitted = rows.iter().filter(|(id, _)| find_index(id).is_none());
+    match omitted.find_map(|(id, nonce)| Some((*indexes_by_nonce.get(nonce)?, id))) {
+        Some((index, id)) => Err(reject_partial_request(index, id)),
+        None => Ok(()),
+    }
+}
+
+fn reject_partial_request(index: u32, omitted_id: &str) -> ApiError {
+    let detail = format!(
+        "nothing was approved, because ids[{index}] is part of an atomic request, whose payment \
+         {omitted_id:?} is not in ids"
+    );
+    let ApiError(problem) = ApiError::new(ErrorCode::AtomicMismatch, "ids", detail);
+    ApiError(Problem { payment_id: Some(omitted_id.into()), ..problem })
 }
 
 async fn execute_approval(
@@ -89,12 +123,7 @@ async fn execute_approval(
 ) -> Result<Response, ApiError> {
     match caller.execute(api, Operation::Approve { ids }).await {
         Err(RequestError::AtomicRow(index, PaymentError::IdConflict { id, .. })) => {
-            let detail = format!(
-                "nothing was approved, because ids[{index}] is part of an atomic request, whose \
-                 payment {id:?} is not in ids"
-            );
-            let ApiError(problem) = ApiError::new(ErrorCode::AtomicMismatch, "ids", detail);
-            Err(ApiError(Problem { payment_id: Some(id.into()), ..problem }))
+            Err(reject_partial_request(index, &id))
         }
         result => Ok(result?),
     }
@@ -124,6 +153,9 @@ pub(super) async fn approve_payments(
         return Err(ApiError::new(ErrorCode::RequestTooLarge, "ids", detail));
     }
     caller.charge_rows(&api, ids.len())?;
+    if !is_version_9_active(&api) {
+        check_complete_requests(&api, &ids).await?;
+    }
     expect_acknowledgement(execute_approval(&api, &caller, ids).await?)
 }
 

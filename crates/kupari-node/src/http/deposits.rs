@@ -10,8 +10,9 @@ use kupari_client::api::{Deposit, ErrorCode, NewDeposit};
 use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_contract::ExecutionError;
 use kupari_protocol::api::{AccountRequest, Operation, Permission, RequestError, Response};
-use kupari_types::ledger::Transaction;
-use kupari_types::{Digest, Domain, MAX_ID_BYTES};
+use kupari_types::ledger::api::TransferIdQuery;
+use kupari_types::ledger::{Transaction, TransferKind};
+use kupari_types::{AccountId, Digest, Domain, MAX_ID_BYTES};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::IntoParams;
@@ -25,6 +26,8 @@ use crate::Setup;
 use crate::ledger_link::ViewStore;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
+/// How long each of the lookups of an executed deposit, on the ledger and in the balance, may exceed `wait`.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 const BALANCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a node needs to send a transaction in its member's name.
@@ -76,7 +79,8 @@ pub(super) async fn submit_deposit(
     let no_ledger = || RequestError::NotReady("a connection to the ledger".to_owned());
     let LedgerAccess { setup, client } = api.ledger.as_ref().ok_or_else(no_ledger)?;
     caller.execute(&api, Operation::LogDeposit { id: id.clone(), amount }).await?;
-    let transaction = Transaction::Deposit { id: Digest::compute(Domain::DepositId, &id), amount };
+    let digest = Digest::compute(Domain::DepositId, &id);
+    let transaction = Transaction::Deposit { id: digest, amount };
     let sender = Sender::Member(setup.member, setup.keys.as_ref());
     let submission = async {
         // A ledger that lacks this node's latest block may have forgotten the id.
@@ -92,7 +96,15 @@ pub(super) async fn submit_deposit(
     let wait_ms = parameters.wait.map_or(DEFAULT_WAIT_MS, |wait| wait.0);
     let execution = client.wait_for_execution(sender, &transaction, status);
     let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
-    let ledger_height = match timeout_at(deadline, execution).await.ok().transpose()? {
+    let execution_height = match timeout_at(deadline, execution).await {
+        Ok(result) => Some(result?),
+        Err(_) => {
+            let lookup = find_earlier_execution(client, setup.member, digest, amount);
+            timeout(LOOKUP_TIMEOUT, lookup).await.ok().flatten()
+        }
+    };
+    let deadline = deadline.max(Instant::now() + LOOKUP_TIMEOUT);
+    let ledger_height = match execution_height {
         Some(height) => wait_for_balance(&api, height, deadline).await.then_some(height),
         None => None,
     };
@@ -100,7 +112,20 @@ pub(super) async fn submit_deposit(
     Ok((status, Json(Deposit { id, amount_minor: amount, ledger_height })))
 }
 
-/// Returns whether the member's balance includes the block at `height` by `deadline`. Reads it at least once.
+/// Returns a height by which the ledger has executed the deposit, if it has. A repeat would otherwise
+/// get its outcome only from the next block.
+async fn find_earlier_execution(
+    client: &LedgerClient,
+    member: AccountId,
+    id: Digest,
+    amount: u64,
+) -> Option<u64> {
+    let list = client.list_transfer_ids(&TransferIdQuery { member, amount }).await.ok()?;
+    list.ids.contains(&(TransferKind::Deposit, id)).then_some(())?;
+    client.get_height(rand::random()).await.ok()
+}
+
+/// Returns whether the member's balance includes the block at `height` by `deadline`.
 async fn wait_for_balance(api: &Api, height: u64, deadline: Instant) -> bool {
     loop {
         let result = api.call(AccountRequest::GetBalance.into()).await;

@@ -54,7 +54,8 @@ pub(crate) fn record_action(
 }
 
 /// Approves or releases those of the payments `ids` that wait for it, or none after an error.
-/// An approval must name every payment of each group. For a release, the node has checked the total.
+/// An approval must name every payment of each group. Before format version 9 the node that takes the
+/// call checks that, because one of an earlier release sends one id. For a release, it checks the total.
 pub(crate) fn unblock_payments(
     step: &mut Step,
     batch_builder: &mut BatchBuilder,
@@ -67,6 +68,7 @@ pub(crate) fn unblock_payments(
         _ => controls.awaits_release(),
     };
     let (state, mut queue_indexes) = (step.state(), BTreeSet::new());
+    let needs_all_ids = kind == ActionKind::Approve && step.is_version_9_active();
     let named_ids = HashSet::<&str>::from_iter(ids.iter().map(String::as_str));
     for (id, row_index) in ids.iter().zip(0..) {
         let Some(queue_index) = find_changeable(state, id) else { continue };
@@ -78,7 +80,7 @@ pub(crate) fn unblock_payments(
         }
         check_authority(step, actor, queue_index)?;
         for (queue_index, payment) in state.outbox().iter_group(queue_index) {
-            if kind == ActionKind::Approve && !named_ids.contains(payment.id()) {
+            if needs_all_ids && !named_ids.contains(payment.id()) {
                 let (id, field) = (payment.id().to_owned(), "atomic".to_owned());
                 let error = PaymentError::IdConflict { id, field };
                 return Err(RequestError::AtomicRow(row_index, error));

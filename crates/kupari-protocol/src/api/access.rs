@@ -120,7 +120,7 @@ pub enum Operation {
     /// Answered with [`Response::Done`](super::Response::Done) once no rollback can undo that.
     RevokeToken { name: TokenName, configured_hash: Option<TokenHash> },
     /// Approves all of these payments that wait for it, or none. Answered with [`Response::Done`](super::Response::Done).
-    /// If `ids` has only a part of an atomic group, [`RequestError::AtomicRow`](super::RequestError::AtomicRow)
+    /// Since format version 9, if `ids` has only a part of an atomic group, [`RequestError::AtomicRow`](super::RequestError::AtomicRow)
     /// has a [`PaymentError::IdConflict`] with an omitted id.
     Approve { ids: Vec<String> },
     /// Ends the hold of a payment and of its atomic group. Answered with [`Response::Done`](super::Response::Done).
