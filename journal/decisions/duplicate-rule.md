@@ -52,7 +52,7 @@ Four functions read numbers from different fields, and stored them under propert
 | **One parser, and a symmetric table of evidence** | Chosen. A number that may be something else matches only a certain one. The tests compare every pair of over 100 forms of one invoice, alone and in lists, in both orders, in the history and in one file. |
 
 Costs: `Invoice 77` in a reference now stops a second payment at any amount, as the invoice field always did, so a payment in parts needs an override. Two rows with one shipment, leg and amount stop a file even if their invoices differ.
-A payment records up to five more fingerprints, and the index is built again once.
+A payment has more fingerprints, and the index is built again once.
 
 ## Overlapping runs
 

@@ -204,14 +204,18 @@ fn may_be_amount(text: &str) -> bool {
 
 /// `letters` is a result of [`fold_letters`].
 fn parse_label(letters: &str) -> Option<Label> {
-    let stems = NUMBER_WORDS.iter().filter_map(|suffix| letters.strip_suffix(suffix));
-    [letters].into_iter().chain(stems).find_map(|stem| match stem {
-        _ if PLURAL_LABELS.contains(&stem) => Some(Label::Plural),
-        _ if INVOICE_LABELS.contains(&stem) || OTHER_LABELS.contains(&stem) => {
-            Some(Label::Singular)
-        }
-        _ => None,
-    })
+    // Most words differ from every label in their first two bytes, which are quicker to compare.
+    let first_bytes = letters.as_bytes().first_chunk::<2>()?;
+    let is_label = |label: &&str| {
+        label.as_bytes().first_chunk() == Some(first_bytes)
+            && (letters.strip_prefix(label))
+                .is_some_and(|it| it.is_empty() || NUMBER_WORDS.contains(&it))
+    };
+    if INVOICE_LABELS.iter().chain(&OTHER_LABELS).any(is_label) && !PLURAL_LABELS.contains(&letters)
+    {
+        return Some(Label::Singular);
+    }
+    PLURAL_LABELS.iter().any(is_label).then_some(Label::Plural)
 }
 
 /// Returns whether two integers differ by at most a tenth, as invoices of one supplier usually do.
@@ -244,6 +248,9 @@ fn are_list_items(left: &str, right: &str, min_digit_count: usize) -> bool {
 /// `INV-4711` is its series, and stays.
 fn find_attached_label(word: &str) -> Option<usize> {
     let (prefix, number) = split_series(word);
+    if prefix.is_empty() || number.is_empty() {
+        return None;
+    }
     let letters = fold_letters(prefix);
     let is_abbreviation = prefix.contains(['.', '°', 'º']);
     let is_label = match &*letters {
@@ -253,11 +260,11 @@ fn find_attached_label(word: &str) -> Option<usize> {
             parse_label(letters).is_some() || is_abbreviation && NUMBER_WORDS.contains(&letters)
         }
     };
-    if is_label && !number.is_empty() {
+    if is_label {
         return Some(prefix.len());
     }
     // As in `No.INV-4711`.
-    let (label, _) = prefix.split_once('.').filter(|_| !number.is_empty())?;
+    let (label, _) = prefix.split_once('.')?;
     let letters = fold_letters(label);
     (parse_label(&letters).is_some() || NUMBER_WORDS.contains(&&*letters))
         .then_some(label.len() + 1)
@@ -286,10 +293,15 @@ fn push_word<'a>(words: &mut Vec<Word<'a>>, text: &'a str, range: Range<usize>, 
         }
         // As in `INV-4711-copy`.
         if let Some((number, suffix)) = word.rsplit_once(['-', '_', '/'])
+            && !has_digit(suffix)
             && ANNOTATIONS.contains(&&*fold_text(suffix))
         {
             word = number;
         }
+    }
+    // Each item of a list has a digit.
+    if !word.trim_start_matches(|it| !is_digit(it)).contains([',', '/', '-']) {
+        return words.push(Word { text: word, start, gap, is_range_end: false });
     }
     let label = words.iter().rev().take(2).find_map(|it| parse_label(&fold_letters(it.text)));
     let min_digit_count = label.unwrap_or(Label::Absent).get_min_digit_count();
