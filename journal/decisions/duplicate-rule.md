@@ -53,6 +53,8 @@ Four functions read numbers from different fields, and stored them under propert
 
 Costs: `Invoice 77` in a reference now stops a second payment at any amount, as the invoice field always did, so a payment in parts needs an override. Two rows with one shipment, leg and amount stop a file even if their invoices differ.
 A payment has more fingerprints, and the index is built again once.
+A dry run of 100,000 rows with an invoice and a reference took 3.4 to 6.0 s of the command's CPU time instead of 1.2 to 2.1 s, in the dev profile at a load average of about 110.
+Skipping words without a label or a list then cut the parser's share from 0.68 to 0.28 s per pass, in one measurement each. The whole run was not measured again.
 
 ## Overlapping runs
 
