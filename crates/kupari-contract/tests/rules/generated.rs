@@ -7,7 +7,7 @@ use crate::fixture::{DEPOSIT, Fixture, PAYEE, PAYER};
 
 /// Each block checks that funds are conserved.
 #[test]
-fn generated_transactions_cause_no_panic_and_conserve_funds() {
+fn fuzz_generated_transactions_cause_no_panic_and_conserve_funds() {
     let create_network = || TestNetwork::new(4, DEPOSIT);
     for network in [create_network(), create_network().with_current_genesis()] {
         let (mut fixture, mut admitted_count) = (Fixture::from_network(network), 0);

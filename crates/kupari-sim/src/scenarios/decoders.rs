@@ -80,7 +80,7 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
 }
 
 #[test]
-fn generated_messages_of_a_dishonest_member_stop_no_honest_one() -> Outcome {
+fn fuzz_generated_messages_of_a_dishonest_member_stop_no_honest_one() -> Outcome {
     let mut config = create_config(4, 1);
     // Otherwise the first invalid message would keep all others from their handlers.
     config.tuning.ban_ms = 0;
