@@ -27,6 +27,7 @@ const CAUSES = {
   funds: { meaning: "It is paid as soon as there are enough funds." },
   process_after: { label: "scheduled", meaning: "It is paid when its time comes." },
   recovery: { meaning: "It waits until your servers have recovered their records." },
+  payee: { meaning: "It waits until the payee is online again." },
   confirmation: {
     label: "on hold",
     meaning:

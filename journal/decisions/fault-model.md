@@ -10,8 +10,6 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A whole member is reverted to a snapshot, and endorses a second spend | The member's state is identical to one that it really had, so it cannot tell a revert from a restart. Treating every cold start as a rollback would deadlock the network once n - q + 1 members restart together, because an abstention ends only with a certificate. A quorum of 201 would tolerate two such members beside 99 dishonest ones, but would stop payments when one of three equal sites fails, and gains nothing at n = 3f + 1. It moves the threshold and removes no failure. |
 | A seal omits a saved payment whose endorsers are absent for the closing window | One member must be able to close alone, or a third of the members could freeze every deposit. The ledger cannot tell absent members that hold a certificate from absent members that hold none. |
 | Every endorser loses its disks, or more than f members lose a pair's register | No copy of the fact remains. |
-| A member loses every disk before a payee has its ids | A second copy must be at some other member. An absent payee can be paid for any length of time, so either a bystander stores an unbounded amount for one payer, which a dishonest payer would exploit, or payments stop at a limit, or some ids have one copy. |
-| A member loses every disk while its link to a payee is silently down | The payer can learn that a message was lost only from a missing answer. To close the gap, it must hold each batch until the payee or a successor has confirmed a copy. That adds a round trip and a sync to every payment, to guard against two independent failures within the same seconds, whose result is a reported range and a refused retry. A copy that nothing waits for narrows the gap, but the same partition loses it too. So this one is a trade-off and not an impossibility. |
 | A member that loses every disk forgets `listed_invoices` | The list is metadata, which by definition never leaves the member, and it holds only what exceeds the texts that the payee stores. No copy remains. Refusing such a transaction would avoid the loss only by refusing valid files. |
 | An unquoted delimiter in a CSV text changes the amount | `Invoices 998,1000,1250` is also a valid row with the amount 1000. Equal bytes cannot give two results, so a parser can only refuse the valid file too. A control total adds the missing information. |
 | A row with only an id is paid again under a rewritten id of the same format | `01/02/2027` and `02/01/2027`, or two 18-digit numbers that end in `345` and `000`, are also the ids of two legitimate payments of one fee. The rows and the history are equal in both cases, so a rule can only stop both. The 35-day window does that for equal memos, at the price of an override for weekly fees. Without that limit, or within a file, every recurring fee would stop. |

@@ -24,7 +24,9 @@ use crate::feed::checkpoints::FeedCheckpointer;
 use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
-use crate::feed::receipt_backup::{BackupReplica, ReceiptBackup};
+use crate::feed::receipt_backup::{
+    BackupReplica, CopyStore, ReceiptAcknowledger, ReceiptBackup, ReceiptReplicator,
+};
 use crate::feed::row_fetcher::RowFetcher;
 use crate::feed::statements::StatementKeeper;
 use crate::step::Step;
@@ -40,6 +42,9 @@ pub(crate) struct Feed {
     pub page_checker: PageChecker,
     pub receipt_backup: ReceiptBackup,
     pub backup_replica: BackupReplica,
+    pub receipt_replicator: ReceiptReplicator,
+    pub receipt_acknowledger: ReceiptAcknowledger,
+    pub copy_store: CopyStore,
     pub path_fetcher: PathFetcher,
 }
 
@@ -55,6 +60,9 @@ impl Feed {
             page_checker: PageChecker::new(step),
             receipt_backup: ReceiptBackup::default(),
             backup_replica: BackupReplica::default(),
+            receipt_replicator: ReceiptReplicator::new(step),
+            receipt_acknowledger: ReceiptAcknowledger::default(),
+            copy_store: CopyStore::default(),
             path_fetcher: PathFetcher::default(),
         }
     }

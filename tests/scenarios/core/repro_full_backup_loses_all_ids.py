@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """Once the receipt backup has evicted one item, the payer uses none of the items that it retains.
 
 The payee is offline, and the payer pays it in 45 batches of 20 payments with texts, which is a little over 512 KiB.

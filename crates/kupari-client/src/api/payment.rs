@@ -322,7 +322,8 @@ impl PaymentStatus {
 /// certified yet. `recovery`: the payee has not returned the ids that the member lost. `process_after`:
 /// that time has not come. `confirmation`: after a rollback, the member does not know whether the id
 /// was cancelled or paid. `quorum`: endorsements. `approval`: another token must approve it.
-/// `release`: it is a hold whose funds are reserved.
+/// `release`: it is a hold whose funds are reserved. `payee`: the payee is offline, and the other members
+/// store no more of its receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
@@ -335,6 +336,7 @@ pub enum WaitingOn {
     Quorum,
     Approval,
     Release,
+    Payee,
 }
 
 /// Why a payment is `refused`. `total_overflow`: the total paid to the payee would exceed

@@ -119,6 +119,7 @@ pub fn convert_waiting_on(status: PaymentStatus) -> Option<json::WaitingOn> {
         WaitingOn::Hold(HoldReason::Confirmation) => json::WaitingOn::Confirmation,
         WaitingOn::Hold(HoldReason::Approval) => json::WaitingOn::Approval,
         WaitingOn::Hold(HoldReason::Release) => json::WaitingOn::Release,
+        WaitingOn::Hold(HoldReason::Payee) => json::WaitingOn::Payee,
     })
 }
 

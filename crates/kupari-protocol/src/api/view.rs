@@ -64,6 +64,8 @@ pub enum HoldReason {
     Approval,
     /// Its funds are reserved until a client releases it.
     Release,
+    /// Its payee does not take its receipts, and the quota for copies of them is used up.
+    Payee,
 }
 
 /// Why a payment will never be paid.

@@ -184,7 +184,8 @@ impl LockRecovery {
     fn report_restart(&self, step: &mut Step) {
         let state = step.state();
         if state.cut().get_index(step.member) > 0 || state.is_rollback_reported() {
-            let pending_count = state.outbox().iter_pending_payments().count();
+            let pending_count = state.outbox().iter_pending_payments().count()
+                + state.outbox().iter_certified_payments().count();
             let unfinished_count = (state.outbox().queue().len() + pending_count) as u32;
             let (restart, nonce) = (Restart { unfinished_count }, self.nonce);
             step.record(HistoryRecord::AppendHistory(HistoryBody::Restarted { restart, nonce }));

@@ -14,6 +14,7 @@ use crate::step::invalid::InvalidData;
 /// Work for a peer that is expensive but not urgent.
 pub(crate) enum FeedJob {
     AnswerReceiptQuery(ReceiptQuery),
+    AnswerCopyQuery(Vec<(AccountId, u64)>),
     AnswerSealQuery { payer: AccountId, index: u64 },
     AnswerRowQuery { payer: AccountId, indexes: Vec<u64> },
     MatchBareReceipts(Vec<Receipt>),
@@ -49,6 +50,21 @@ impl Feed {
             FeedMessage::ReceiptBackupQuery => self.backup_replica.answer_query(step, from),
             FeedMessage::ReceiptBackup(items) => {
                 self.backfill.recovered_receipts.handle_backup(step, from, &items)
+            }
+            FeedMessage::ReceiptAck { first_sequence, next_sequence } => self
+                .receipt_replicator
+                .handle_receipt_ack(step, from, first_sequence..next_sequence),
+            FeedMessage::StoreReceiptCopies { nonce, copies } => {
+                self.copy_store.store_copies(step, from, nonce, copies)
+            }
+            FeedMessage::ReceiptCopiesAck(nonce) => {
+                self.receipt_replicator.handle_copies_ack(step, from, nonce)
+            }
+            FeedMessage::ReceiptCopyQuery(query) => {
+                return Ok(Some(FeedJob::AnswerCopyQuery(query)));
+            }
+            FeedMessage::ReceiptCopyPages(pages) => {
+                self.backfill.recovered_receipts.handle_copy_pages(step, from, pages)
             }
             FeedMessage::SealQuery { payer, index } => {
                 return Ok(Some(FeedJob::AnswerSealQuery { payer, index }));

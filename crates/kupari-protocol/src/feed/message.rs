@@ -7,15 +7,16 @@ use crate::feed::state::unmatched::MAX_UNMATCHED_COUNT;
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
-use crate::message::{MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
+use crate::history::ReceiptCopy;
+use crate::message::{CopyPage, MAX_COPY_COUNT, MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
 use kupari_types::{
-    AccountId, AncestorProof, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, Receipt,
-    RemittanceProof,
+    AccountId, AncestorProof, MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, MAX_MEMBER_COUNT,
+    Receipt, RemittanceProof,
 };
 
 /// The texts of one batch, and their lengths and amounts.
@@ -61,6 +62,27 @@ define_tagged_enum! {
         ReceiptBackupQuery = 141,
         /// Answers a `ReceiptBackupQuery`.
         ReceiptBackup(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_BACKUP_ITEM_COUNT>")] Vec<Bytes>) = 142,
+        /// Tells a payer that the sender has committed the ids and texts of all its payments in this range.
+        ReceiptAck {
+            /// The first sequence number of the range.
+            first_sequence: u64,
+            /// The one after its last.
+            next_sequence: u64,
+        } = 131,
+        /// Asks the receiver to store encrypted receipts of the sender.
+        StoreReceiptCopies {
+            /// Identifies the answer.
+            nonce: u64,
+            /// The receipts.
+            #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_COPY_COUNT>")]
+            copies: Vec<ReceiptCopy>,
+        } = 132,
+        /// Says that the sender has committed the `StoreReceiptCopies` with this nonce.
+        ReceiptCopiesAck(u64) = 133,
+        /// Asks for the sender's stored receipts, by payee and from a sequence number.
+        ReceiptCopyQuery(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_MEMBER_COUNT>")] Vec<(AccountId, u64)>) = 134,
+        /// Answers a `ReceiptCopyQuery` for its first payees.
+        ReceiptCopyPages(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_MEMBER_COUNT>")] Vec<CopyPage>) = 135,
         /// Asks for the seal that executed a batch. The answer is an `AuditHead`, if there is one.
         SealQuery {
             /// The payer of the batch.
@@ -86,6 +108,11 @@ impl MessageLimits for FeedMessage {
             Self::StoreReceiptBackup(_) => ("store_receipt_backup", Bundles, LIFETIME_MS),
             Self::ReceiptBackupQuery => ("receipt_backup_query", Control, LIFETIME_MS),
             Self::ReceiptBackup(_) => ("receipt_backup", Repair, LIFETIME_MS),
+            Self::ReceiptAck { .. } => ("receipt_ack", Control, LIFETIME_MS),
+            Self::StoreReceiptCopies { .. } => ("store_receipt_copies", Bundles, LIFETIME_MS),
+            Self::ReceiptCopiesAck(_) => ("receipt_copies_ack", Control, LIFETIME_MS),
+            Self::ReceiptCopyQuery(_) => ("receipt_copy_query", Control, LIFETIME_MS),
+            Self::ReceiptCopyPages(_) => ("receipt_copy_pages", Repair, LIFETIME_MS),
             Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
             Self::AncestorQuery(_) => ("ancestor_query", Control, LIFETIME_MS),
             Self::AncestorPath(..) => ("ancestor_path", Repair, LIFETIME_MS),
@@ -108,6 +135,12 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptBackupQuery | Self::SealQuery { .. } | Self::AncestorQuery(_) => {
                 (0, Paced)
             }
+            Self::ReceiptAck { .. } | Self::ReceiptCopiesAck(_) => (0, Linear),
+            // Stored within the sender's quota.
+            Self::StoreReceiptCopies { .. } => (MAX_PEER_MESSAGE_BYTES, Linear),
+            Self::ReceiptCopyQuery(_) => (12 * MAX_MEMBER_COUNT, Paced),
+            // Dropped unless asked for.
+            Self::ReceiptCopyPages(_) => (MAX_PEER_MESSAGE_BYTES, Linear),
             // At most 64 siblings and 64 peaks. Dropped unless asked for.
             Self::AncestorPath(..) => (128 * 32, Linear),
             // Dropped unless asked for.

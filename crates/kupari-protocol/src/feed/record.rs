@@ -9,8 +9,9 @@ use kupari_types::{AccountId, Head, PaymentProof, Receipt, RemittanceProof};
 use crate::api::{FeedCorrection, MissingRange};
 use crate::feed::receipt_backup::append_backup;
 use crate::feed::state::imports::get_import_key;
+use crate::feed::state::receipt_copies::CopyQuota;
 use crate::formats::define_tagged_enum;
-use crate::history::HistoryBody;
+use crate::history::{HistoryBody, ReceiptCopy};
 use crate::message::Direction;
 use crate::state::{HistorySink, MemberState, UsedTotals};
 
@@ -60,6 +61,10 @@ define_tagged_enum! {
         DropUnmatchedRemittances(AccountId, Option<u64>) = 139,
         /// Stores an encrypted receipt of this payer.
         AppendReceiptBackup(AccountId, Bytes) = 140,
+        /// Adds encrypted receipts of `payer` to the history, and sets what is left of its quota.
+        StoreReceiptCopies { payer: AccountId, copies: Vec<ReceiptCopy>, quota: CopyQuota } = 134,
+        /// Sets what is left of the quota for the copies that the member sends.
+        SetCopyQuota(CopyQuota) = 135,
     }
 }
 
@@ -140,6 +145,10 @@ impl MemberState {
             FeedRecord::AppendReceiptBackup(payer, item) => {
                 append_backup(&mut self.feed.receipt_backups, *payer, item)
             }
+            FeedRecord::StoreReceiptCopies { payer, copies, quota } => {
+                self.store_receipt_copies(*payer, copies, *quota, history)
+            }
+            &FeedRecord::SetCopyQuota(quota) => self.feed.receipt_copies.own_quota = quota,
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
         }
     }

@@ -4,6 +4,7 @@ mod ancestors;
 pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
+pub(crate) mod receipt_copies;
 pub(crate) mod statements;
 pub(crate) mod unmatched;
 
@@ -16,6 +17,7 @@ use kupari_types::{AccountId, AccountMap, AncestorRun, Membership};
 use crate::feed::receipt_backup::ReceiptBackups;
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
+use crate::feed::state::receipt_copies::CopyState;
 use crate::feed::state::statements::Revisions;
 use crate::feed::state::unmatched::UnmatchedRemittances;
 use crate::formats::Section;
@@ -43,6 +45,8 @@ pub(crate) struct FeedState {
     pub statement_gaps: Vec<(u64, u64)>,
     pub receipt_backups: ReceiptBackups,
     #[borsh(skip)]
+    pub receipt_copies: CopyState,
+    #[borsh(skip)]
     pub unmatched_remittances: UnmatchedRemittances,
     /// The member's latest certified headers, which are not in the history yet.
     #[borsh(skip)]
@@ -54,12 +58,14 @@ impl Section for FeedState {
     const VERSION: u32 = 1;
 
     fn write_extension(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        self.receipt_copies.serialize(bytes)?;
         self.unmatched_remittances.serialize(bytes)?;
         self.ancestors.serialize(bytes)?;
         Ok(())
     }
 
     fn read_extension(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        self.receipt_copies = BorshDeserialize::deserialize(bytes)?;
         self.unmatched_remittances = BorshDeserialize::deserialize(bytes)?;
         self.ancestors = BorshDeserialize::deserialize(bytes)?;
         Ok(())
@@ -80,6 +86,7 @@ impl FeedState {
             payout_backlog: None,
             statement_gaps: Vec::new(),
             receipt_backups: ReceiptBackups::new(),
+            receipt_copies: CopyState::default(),
             unmatched_remittances: UnmatchedRemittances::new(),
             ancestors: AncestorRun::default(),
         }

@@ -148,6 +148,36 @@ impl SentBatch {
         self.create_receipt(self.payments.get(offset as usize)?.request.payee, sequence)
     }
 
+    /// Iterates over the payees of the entry, each with the sequence numbers from its first payment to its last.
+    pub(crate) fn iter_rows(&self) -> impl Iterator<Item = (AccountId, Range<u64>)> {
+        let rows = self.payments.chunk_by(|left, right| left.request.payee == right.request.payee);
+        rows.scan(self.get_sequences().start, |start, row| {
+            let end = *start + row.len() as u64;
+            Some((row[0].request.payee, std::mem::replace(start, end)..end))
+        })
+    }
+
+    /// Returns the receipts of `payees`, and hashes the batch only once for them.
+    pub(crate) fn create_receipts(&self, payees: &[AccountId]) -> Vec<Receipt> {
+        let totals = match &self.rows {
+            SentRows::Totals(totals) if !totals.is_empty() => totals,
+            _ => return payees.iter().filter_map(|&payee| self.create_receipt(payee, 0)).collect(),
+        };
+        let (list, remittances) =
+            split_payments(None, &self.salt_seed, self.payments.iter().map(Arc::as_ref));
+        let tree = list.build_tree(totals.iter().copied());
+        let head = Head { certified: self.certified.clone(), signature: self.signature };
+        let create_receipt = |(payee, proof)| {
+            let row = PaymentProof::Row(tree.create_proof(payee)?);
+            Some(Receipt::from_proofs(head.clone(), payee, row, Some(proof)))
+        };
+        remittances
+            .into_proofs()
+            .filter(|(payee, _)| payees.contains(payee))
+            .filter_map(create_receipt)
+            .collect()
+    }
+
     /// Returns the receipt for `payee`, if the batch pays it at `from_sequence` or later.
     pub(crate) fn create_receipt(&self, payee: AccountId, from_sequence: u64) -> Option<Receipt> {
         let skipped_count = from_sequence.saturating_sub(self.get_sequences().start) as usize;

@@ -67,6 +67,7 @@ impl Job {
             Self::Payments(PaymentsJob::AnswerFailureLogQuery(_)) => (peer, 12, None),
             Self::Payments(_) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
+            Self::Feed(FeedJob::AnswerCopyQuery(_)) => (peer, 21, None),
             // One scan has queries about several payers.
             Self::Feed(FeedJob::AnswerRowQuery { payer, .. }) => {
                 (peer, 160 + payer.0 as u8 % 8, None)
@@ -103,6 +104,7 @@ impl Job {
             Self::Feed(FeedJob::AnswerRowQuery { indexes, .. }) => get_encoded_size(indexes),
             Self::Feed(FeedJob::MatchBareReceipts(receipts)) => get_encoded_size(receipts),
             Self::Feed(FeedJob::AnswerAncestorQuery(query)) => get_encoded_size(query),
+            Self::Feed(FeedJob::AnswerCopyQuery(query)) => get_encoded_size(query),
             Self::Feed(FeedJob::CheckReceiptPage(page)) => get_encoded_size(page),
             Self::Feed(FeedJob::ApplyReceiptPage(page)) => get_encoded_size(page.get_page()),
             Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
@@ -123,6 +125,7 @@ impl Job {
             | Self::Feed(FeedJob::AnswerReceiptQuery(_))
             | Self::Feed(FeedJob::AnswerRowQuery { .. } | FeedJob::MatchBareReceipts(_))
             | Self::Feed(FeedJob::AnswerAncestorQuery(_))
+            | Self::Feed(FeedJob::AnswerCopyQuery(_))
             | Self::SendBundle(_) => 8,
             Self::Feed(FeedJob::CheckReceiptPage(_))
             | Self::Feed(FeedJob::AnswerSealQuery { .. })

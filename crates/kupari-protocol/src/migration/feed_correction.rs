@@ -17,7 +17,6 @@ use crate::feed::account_changes::{CHANGE_KINDS, list_history_totals};
 use crate::feed::record::FeedRecord;
 use crate::history::events::iter_events;
 use crate::history::{HistoryPosition, HistoryStore, catch_damage};
-use crate::message::Direction::Outgoing;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
 
@@ -71,9 +70,9 @@ impl FeedCorrector {
     fn list_corrections(&self, step: &Step, committed: &MemberState) -> Vec<FeedCorrection> {
         let payees =
             step.membership.registry.accounts().chain([step.membership.config.ledger_payee()]);
-        let outgoing_totals = payees.map(|payee| {
-            (FeedSum::Outgoing(payee), committed.get_coverage(Outgoing, payee).total.into())
-        });
+        let sent_totals = committed.compute_sent_totals();
+        let outgoing_totals =
+            payees.map(|payee| (FeedSum::Outgoing(payee), sent_totals[payee].into()));
         let account_totals = (CHANGE_KINDS.iter().map(|&(kind, _)| FeedSum::Account(kind)))
             .zip(list_history_totals(step, committed, committed.ledger()));
         let find_correction = |(sum, total): (FeedSum, u128)| {
@@ -114,6 +113,7 @@ mod tests {
     use crate::api::{AccountChange, MissingRange};
     use crate::chain::record::ChainRecord;
     use crate::history::{HistoryBody, HistoryEntry, HistoryStore, MemoryHistory};
+    use crate::message::Direction::Outgoing;
 
     /// The member deposited 700 under 0.1.0, and later deposits were reported with one reversal.
     #[test]

@@ -1,5 +1,6 @@
 //! The log records that change the state of the member's own payments.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kupari_types::{AccountId, Header};
@@ -54,6 +55,12 @@ define_tagged_enum! {
         UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>) = 58,
         /// Continues or replaces the copy of another member's log of failed ids, with a verified signature.
         StoreSignedFailedIds(AccountId, SignedSuffix) = 112,
+        /// Replaces the payees whose payments wait because the quota for copies of receipts is used up.
+        SetBlockedPayees(BTreeSet<AccountId>) = 113,
+        /// Sets whether a certified batch waits for `SaveCertifiedBatches`.
+        SetSavingDeferred(bool) = 114,
+        /// Adds the certified batches below this sequence number to the history. Other members have their ids.
+        SaveCertifiedBatches(u64) = 115,
         /// A `Fail` of an id that failed in the same way before a rollback, and so is no duplicate.
         RepeatFailure(QueueIndex, Failure) = 120,
         /// Notes that the log of failed ids has those of data versions 2 and 3.
@@ -112,6 +119,13 @@ impl MemberState {
             PaymentsRecord::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             PaymentsRecord::StoreSignedFailedIds(owner, suffix) => {
                 self.store_signed_failed_ids(*owner, suffix)
+            }
+            PaymentsRecord::SetBlockedPayees(payees) => {
+                self.payments.blocked_payees.clone_from(payees)
+            }
+            &PaymentsRecord::SetSavingDeferred(value) => self.payments.is_saving_deferred = value,
+            &PaymentsRecord::SaveCertifiedBatches(next_sequence) => {
+                self.save_certified_batches(next_sequence, history)
             }
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),

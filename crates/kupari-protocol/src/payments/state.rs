@@ -1,6 +1,7 @@
 //! The replicated state of the member's own payments.
 
 pub(crate) mod balance;
+mod certified;
 pub(crate) mod claims;
 pub(crate) mod expiry;
 pub(crate) mod failures;
@@ -49,6 +50,12 @@ pub(crate) struct PaymentsState {
     /// The result of the leader's latest scan of the queue.
     pub claims: BTreeMap<QueueIndex, TimedClaim>,
     pub expiry_anchors: ExpiryAnchors,
+    /// The payees that are not paid until they take their receipts, or the quota for copies has room.
+    #[borsh(skip)]
+    pub blocked_payees: BTreeSet<AccountId>,
+    /// Whether a certified batch enters the history only by `PaymentsRecord::SaveCertifiedBatches`.
+    #[borsh(skip)]
+    pub is_saving_deferred: bool,
 }
 
 impl Section for PaymentsState {
@@ -56,10 +63,14 @@ impl Section for PaymentsState {
     const VERSION: u32 = 1;
 
     fn write_extension(&self, bytes: &mut Vec<u8>) -> std::io::Result<()> {
+        (&self.blocked_payees, self.is_saving_deferred, self.outbox.certified())
+            .serialize(bytes)?;
         self.failures.signatures.serialize(bytes)
     }
 
     fn read_extension(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        (self.blocked_payees, self.is_saving_deferred) = BorshDeserialize::deserialize(bytes)?;
+        self.outbox.restore_certified(BorshDeserialize::deserialize(bytes)?);
         self.failures.signatures = BorshDeserialize::deserialize(bytes)?;
         Ok(())
     }
@@ -74,6 +85,10 @@ impl MemberState {
 
     pub(crate) fn outbox(&self) -> &Outbox {
         &self.payments.outbox
+    }
+
+    pub(crate) fn blocked_payees(&self) -> &BTreeSet<AccountId> {
+        &self.payments.blocked_payees
     }
 
     pub(crate) fn decided_failures(&self) -> &BTreeMap<QueueIndex, Failure> {

@@ -163,6 +163,11 @@ impl Step {
         self.record_by(record.into(), self.get_lazy_deadline_ms());
     }
 
+    /// Like [`Step::record_lazily`], for at most `delay_ms`.
+    pub fn record_within(&mut self, record: impl Into<Record>, delay_ms: u64) {
+        self.record_by(record.into(), self.get_lazy_deadline_ms().min(self.now_ms() + delay_ms));
+    }
+
     pub fn get_lazy_deadline_ms(&self) -> u64 {
         self.now_ms() + self.tuning.accept_delay_ms
     }

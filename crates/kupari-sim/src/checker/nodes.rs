@@ -144,8 +144,22 @@ impl Simulation {
         if checked_index != status.applied_index {
             let state = process.node.get_committed_state();
             self.checker.check_recovery(member, state);
+            let is_version_9 = self.config.first_active_version >= 9;
             for range in state.unrecovered() {
                 self.checker.check_unrecovered_range(member, range)?;
+                if self.config.tuning.receipt_backup_count > 0 && is_version_9 {
+                    let payments = self.groups[member.index()].client.payments.iter();
+                    let saved = payments.filter(|it| {
+                        it.request.payee == range.counterparty && it.get_saved_sequence().is_some()
+                    });
+                    let saved_sum = saved.map(|payment| payment.request.amount).sum();
+                    self.checker.check_reported_ids(
+                        member,
+                        range,
+                        saved_sum,
+                        self.config.tuning.receipt_backup_count,
+                    )?;
+                }
             }
             self.checker.chains.check_cut(
                 state.cut(),

@@ -1,10 +1,12 @@
 //! Keeps rollbacks within the fault model of `docs/fault-model.md`.
 
 use kupari_protocol::MemberState;
+use kupari_protocol::api::MissingRange;
 use kupari_types::AccountId;
 
 use super::Checker;
 use crate::light::is_hostile;
+use crate::report::{Outcome, require};
 
 impl Checker {
     /// Returns whether `member` is honest and does not count toward f.
@@ -47,6 +49,30 @@ impl Checker {
             self.rollback_counts[member.index()] += 1;
             self.unrecovered.insert(member, self.ledger_height);
         }
+    }
+
+    /// Checks that the `range` whose ids `member` has lost has none of the payments that its client saw as saved,
+    /// whose sum is `saved_sum`. That holds unless the payee, or `copy_count` other members, can have lost them.
+    pub(super) fn check_reported_ids(
+        &self,
+        member: AccountId,
+        range: &MissingRange,
+        saved_sum: u64,
+        copy_count: usize,
+    ) -> Outcome {
+        let payee = range.counterparty;
+        let faulty_count =
+            self.byzantine.len() + self.rolled_back.iter().filter(|&it| it != member).count();
+        let copy_count = copy_count.min(self.membership.committee.quorum_size() - 1);
+        require!(
+            !self.membership.registry.contains(payee)
+                || !self.is_intact(payee)
+                || faulty_count >= copy_count
+                || saved_sum + range.amount <= self.chains.cut().get_totals(member).get(payee),
+            Durability,
+            "member {member} has lost the id of a payment in {range:?} that it had reported as saved"
+        );
+        Ok(())
     }
 
     /// Stops counting `member` toward f if its committed `state` shows that it has found its

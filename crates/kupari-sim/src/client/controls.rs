@@ -149,6 +149,7 @@ impl Simulation {
             HoldReason::Recovery | HoldReason::Confirmation => {
                 return self.confirm_payment(group, index);
             }
+            HoldReason::Payee => return,
             HoldReason::Approval => {
                 let (offset, count) = atomic.map_or((0, 1), |it| (it.index, it.payment_count));
                 let indexes = (index - offset as usize..).take(count as usize);

@@ -562,9 +562,8 @@ fn payer_recovers_the_pending_ids_of_a_payee_that_is_down() -> Outcome {
     lose_disks_while_payee_is_down(2, true)
 }
 
-/// Outside the fault model: the link to the payee drops the details, and stays open until the disk loss.
+/// The link to the payee drops the details, and stays open until the disk loss.
 #[test]
-#[should_panic(expected = "the payee reports the payment without its id")]
 fn payer_keeps_the_ids_that_no_other_member_received() {
     let lose_disks = || {
         let mut simulation = start_members(7)?;

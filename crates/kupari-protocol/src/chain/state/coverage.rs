@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::MissingRange;
-use crate::history::totals::{FeedTotals, Summand};
 use crate::message::Direction;
 use crate::state::MemberState;
 use kupari_types::{AccountId, AccountMap};
@@ -171,19 +170,5 @@ impl MemberState {
         let [payer, payee] = self.get_pair(direction, counterparty);
         let certified_total = self.chain.cut.get_totals(payer).get(payee);
         certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
-    }
-
-    /// Returns the totals at the end of the history.
-    pub(crate) fn compute_feed_totals(&self) -> FeedTotals {
-        let mut totals = FeedTotals::new(self.chain.outgoing.members().len());
-        for (direction, coverages) in [
-            (Direction::Incoming, &self.chain.incoming),
-            (Direction::Outgoing, &self.chain.outgoing),
-        ] {
-            for (counterparty, coverage) in coverages.iter() {
-                totals.add_summand(Summand { direction, counterparty, amount: coverage.total });
-            }
-        }
-        totals
     }
 }

@@ -8,7 +8,7 @@ use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::history::query::read_receipts;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::{ReceiptPage, ReceiptQuery};
-use crate::state::Committed;
+use crate::state::{Committed, MemberState};
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -47,7 +47,15 @@ pub(crate) fn create_receipt_page(
     };
     let state = committed.state;
     let pair = state.get_pair(direction, peer);
-    let (mut receipts, page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
+    let (mut receipts, mut page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
+    if direction == Outgoing && page_end.is_none() {
+        page_end = state.find_unsaved_sequence();
+        if receipts.is_empty() {
+            let block = create_certified_block(state, peer, query.from_sequence);
+            page_end = block.as_ref().map(|block| block.get_sequences().end);
+            receipts.extend(block);
+        }
+    }
     // The member may still be fetching these very payments itself. A payer does not know until the
     // end whether its payee has left one out, and so where its own gap is.
     let coverage = state.get_coverage(direction, peer);
@@ -59,4 +67,17 @@ pub(crate) fn create_receipt_page(
     receipts.retain(|receipt| receipt.get_sequences().start < known_end);
     let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
     Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
+}
+
+/// Returns the first block with a payment to `payee` at `from_sequence` or later, among the batches that the
+/// history lacks. They may be waiting for that payee.
+fn create_certified_block(
+    state: &MemberState,
+    payee: AccountId,
+    from_sequence: u64,
+) -> Option<Receipt> {
+    let mut batches = state.outbox().certified().iter().map(|certified| &certified.batch);
+    let blocks =
+        batches.find_map(|batch| batch.create_receipt(payee, from_sequence))?.split_into_blocks();
+    blocks.into_iter().find(|block| block.get_sequences().end > from_sequence)
 }

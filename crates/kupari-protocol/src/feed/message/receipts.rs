@@ -1,9 +1,10 @@
 //! What members keep of each other's payments: receipts, and failed ids.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::Receipt;
 use kupari_types::encoding::decode_bounded_list;
+use kupari_types::{AccountId, Receipt};
 
+use crate::history::ReceiptCopy;
 use crate::history::query::PAGE_RECEIPT_LIMIT;
 use crate::message::{Direction, ReceiptGap};
 
@@ -28,6 +29,21 @@ pub struct ReceiptPage {
     pub next_sequence: u64,
     /// Where the sender lacks receipts of this pair, whether or not the page gets there.
     pub gap: Option<ReceiptGap>,
+}
+
+/// The most encrypted receipts in one request to store them, or in one page.
+pub(crate) const MAX_COPY_COUNT: usize = 1_024;
+
+/// The first encrypted receipts that the sender stores of the receiver's payments to one payee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CopyPage {
+    /// As in the query.
+    pub payee: AccountId,
+    /// As in the query.
+    pub from_sequence: u64,
+    /// In sequence order. Empty only if the sender has none.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_COPY_COUNT>")]
+    pub copies: Vec<ReceiptCopy>,
 }
 
 #[cfg(test)]

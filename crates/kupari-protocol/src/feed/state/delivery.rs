@@ -25,6 +25,7 @@ impl MemberState {
     }
 
     pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
+        self.save_batches_of_payee(receipt.payee, history);
         let certified_totals = &self.chain.cut.get_totals(self.member).clone();
         self.update_coverage(Direction::Outgoing, receipt.payee, |coverage| {
             extend_coverage(coverage, receipt, certified_totals)
@@ -57,7 +58,10 @@ impl MemberState {
                 self.chain.incoming[range.counterparty].widen_hole(range.first_sequence);
                 history.push(self.time_ms, || HistoryBody::Missing(range));
             }
-            Direction::Outgoing => self.add_unrecovered(range),
+            Direction::Outgoing => {
+                self.save_batches_of_payee(range.counterparty, history);
+                self.add_unrecovered(range)
+            }
         }
     }
 

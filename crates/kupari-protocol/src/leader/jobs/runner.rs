@@ -20,6 +20,7 @@ use crate::feed::backfill::{complete_receipts, create_receipt_page, list_queried
 use crate::feed::handler::FeedJob;
 use crate::feed::incoming::deliver_rest;
 use crate::feed::page_check::CheckedPage;
+use crate::feed::receipt_backup::create_copy_pages;
 use crate::feed::record::FeedRecord;
 use crate::feed::row_fetcher::{attach_unmatched, find_bare_receipts};
 use crate::history::catch_damage;
@@ -38,6 +39,8 @@ const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;
 const ROW_TREE_BYTES: usize = 64 << 10;
 /// Covers the hashes of a path within the latest run, which reads no history.
 const MIN_ANCESTOR_QUERY_BYTES: usize = 32 << 10;
+/// The charge for looking up the copies of one payee's receipts.
+const COPY_LOOKUP_BYTES: usize = 1 << 10;
 
 impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
@@ -104,6 +107,19 @@ impl Leader {
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
                     if let Some(page) = page {
                         step.send(peer, FeedMessage::ReceiptPage(page));
+                    }
+                    Ok(())
+                }
+                Job::Feed(FeedJob::AnswerCopyQuery(query)) => {
+                    let (result, read_bytes) =
+                        meter_reads(committed, &mut cost, |it| create_copy_pages(it, peer, &query));
+                    self.jobs.charge_answer(
+                        now_ms,
+                        peer,
+                        read_bytes + query.len() * COPY_LOOKUP_BYTES,
+                    );
+                    if let Ok(pages) = catch_damage(result)? {
+                        step.send(peer, FeedMessage::ReceiptCopyPages(pages));
                     }
                     Ok(())
                 }

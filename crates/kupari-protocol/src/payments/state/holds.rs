@@ -40,7 +40,9 @@ impl Holds<'_> {
         {
             Some(HoldReason::Confirmation)
         } else {
-            request.options.controls()?.find_hold_reason()
+            let is_blocked = self.state.blocked_payees().contains(&request.payee);
+            let reason = request.options.controls().and_then(|it| it.find_hold_reason());
+            reason.or(is_blocked.then_some(HoldReason::Payee))
         }
     }
 

@@ -1,6 +1,6 @@
 //! The member's own payments between acceptance and their final status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use kupari_types::{AccountId, Header, MAX_LOCKED_HEADERS};
 
 use super::queued_ids::QueuedIds;
 use crate::api::PaymentControls;
-use crate::history::AcceptedPayment;
+use crate::history::{AcceptedPayment, SentBatch};
 
 /// The position of a payment in the order of acceptance.
 pub(crate) type QueueIndex = u64;
@@ -21,6 +21,34 @@ pub(crate) struct PendingBatch {
     pub salt_seed: [u8; 16],
     /// In sequence order: by payee, unless the header has format 1 or 2, and then by queue index.
     pub payments: Vec<(QueueIndex, Arc<AcceptedPayment>)>,
+}
+
+/// A batch in the cut whose payments clients still see as pending, until another member has their ids.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct UnsavedBatch {
+    pub batch: Arc<SentBatch>,
+    /// Of its payments, in their order.
+    pub queue_indexes: Vec<QueueIndex>,
+}
+
+impl UnsavedBatch {
+    fn iter_payments(&self) -> impl Iterator<Item = (&QueueIndex, &Arc<AcceptedPayment>)> + Clone {
+        self.queue_indexes.iter().zip(&self.batch.payments)
+    }
+
+    /// Returns the sequence number of the payment at `queue_index`, which pays `payee`.
+    fn find_sequence(&self, queue_index: QueueIndex, payee: AccountId) -> Option<u64> {
+        let (header, payments) = (&self.batch.certified.header, &self.batch.payments);
+        let row = match header.is_legacy() {
+            true => 0..payments.len(),
+            false => {
+                payments.partition_point(|it| it.request.payee < payee)
+                    ..payments.partition_point(|it| it.request.payee <= payee)
+            }
+        };
+        let offset = row.start + self.queue_indexes[row].binary_search(&queue_index).ok()?;
+        Some(header.first_sequence + offset as u64)
+    }
 }
 
 /// Where an unfinished payment is.
@@ -42,7 +70,10 @@ pub(crate) struct Outbox {
     /// Each extends the one before, and the first the member's head.
     #[borsh(serialize_with = "write_pending", deserialize_with = "read_pending")]
     pending: Vec<PendingBatch>,
-    /// Covers both the queue and the pending batches.
+    /// Oldest first. They precede `pending`.
+    #[borsh(skip)]
+    certified: VecDeque<UnsavedBatch>,
+    /// Covers the queue, and the pending and certified batches.
     #[borsh(skip)]
     queue_indexes_by_id: QueuedIds,
     next_queue_index: QueueIndex,
@@ -100,6 +131,17 @@ impl Outbox {
         &self.pending
     }
 
+    pub fn certified(&self) -> &VecDeque<UnsavedBatch> {
+        &self.certified
+    }
+
+    /// Iterates over the payments of the certified batches, in sequence order.
+    pub fn iter_certified_payments(
+        &self,
+    ) -> impl Iterator<Item = (&QueueIndex, &Arc<AcceptedPayment>)> + Clone {
+        self.certified.iter().flat_map(UnsavedBatch::iter_payments)
+    }
+
     /// Iterates over the payments of the pending batches, in sequence order.
     pub fn iter_pending_payments(
         &self,
@@ -128,6 +170,12 @@ impl Outbox {
         let (queue_index, payment) = self.queue_indexes_by_id.get_entry(id)?;
         if let Some(payment) = self.queue.get(&queue_index) {
             return Some((payment, Stage::Queued(queue_index)));
+        }
+        let mut certified = self.certified.iter();
+        if let Some(sequence) =
+            certified.find_map(|it| it.find_sequence(queue_index, payment.request.payee))
+        {
+            return Some((payment, Stage::Pending { sequence }));
         }
         self.pending.iter().find_map(|pending| {
             let get_key = |queue_index: QueueIndex, payment: &AcceptedPayment| {
@@ -162,12 +210,16 @@ impl Outbox {
             return Vec::new();
         }
         let pending = self.pending.iter().flat_map(|batch| &batch.payments);
-        let pending = pending.filter(|(queue_index, _)| (*queue_index < boundary) == is_descending);
+        let pending = pending
+            .map(|(queue_index, it)| (queue_index, it))
+            .chain(self.iter_certified_payments());
+        let pending =
+            pending.filter(|&(&queue_index, _)| (queue_index < boundary) == is_descending);
         let queued: Vec<_> = match is_descending {
             true => self.queue.range(..boundary).rev().take(limit).collect(),
             false => self.queue.range(boundary..).take(limit).collect(),
         };
-        let payments = pending.map(|(queue_index, payment)| (queue_index, payment)).chain(queued);
+        let payments = pending.chain(queued);
         let mut payments: Vec<_> =
             payments.map(|(&queue_index, it)| (queue_index, it.as_ref())).collect();
         payments.sort_by_key(|&(queue_index, _)| queue_index.abs_diff(boundary));
@@ -267,13 +319,31 @@ impl Outbox {
         }
     }
 
-    /// Removes the first pending batch, which is certified.
+    /// Removes the first pending batch, which is certified. [`Self::push_certified`] must take its payments.
     pub(crate) fn take_certified(&mut self) -> PendingBatch {
-        let batch = self.pending.remove(0);
-        for (queue_index, payment) in &batch.payments {
+        self.pending.remove(0)
+    }
+
+    pub(crate) fn push_certified(&mut self, batch: UnsavedBatch) {
+        self.certified.push_back(batch);
+    }
+
+    /// Sets the certified batches of a snapshot.
+    pub(crate) fn restore_certified(&mut self, batches: VecDeque<UnsavedBatch>) {
+        for (&queue_index, payment) in batches.iter().flat_map(UnsavedBatch::iter_payments) {
+            self.queue_indexes_by_id.insert(queue_index, payment.clone());
+        }
+        self.certified = batches;
+    }
+
+    /// Removes the first certified batch, if it starts below `next_sequence`.
+    pub(crate) fn pop_certified(&mut self, next_sequence: u64) -> Option<Arc<SentBatch>> {
+        let first =
+            self.certified.pop_front_if(|it| it.batch.get_sequences().start < next_sequence)?;
+        for (queue_index, payment) in first.iter_payments() {
             self.unconfirmed.remove(queue_index);
             self.queue_indexes_by_id.remove(*queue_index, payment);
         }
-        batch
+        Some(first.batch)
     }
 }

@@ -4,6 +4,7 @@ use kupari_types::{Head, PaymentList};
 
 use crate::history::SentBatch;
 use crate::message::Direction;
+use crate::payments::state::outbox::UnsavedBatch;
 use crate::state::{HistorySink, MemberState};
 
 impl MemberState {
@@ -73,20 +74,21 @@ impl MemberState {
             });
         }
         if !batch.payments.is_empty() {
-            history.push_sent(self.time_ms, || {
-                let payments = batch.payments.into_iter().map(|(_, payment)| payment).collect();
-                let later_batches = self.payments.outbox.pending().iter().take(later_count);
-                let later_payments = later_batches.flat_map(|batch| &batch.payments);
-                let later_rows = PaymentList::new(
-                    later_payments.map(|(_, it)| (it.request.payee, it.request.amount)),
-                );
-                let get_total = |payee| {
-                    let later_amount: u64 =
-                        later_rows.iter_payee(payee).map(|row| row.amount).sum();
-                    self.chain.cut.get_totals(self.member).get(payee) - later_amount
-                };
-                SentBatch::new(head.clone(), batch.salt_seed, payments, get_total)
-            });
+            let (queue_indexes, payments) = batch.payments.into_iter().unzip();
+            let later_batches = self.payments.outbox.pending().iter().take(later_count);
+            let later_payments = later_batches.flat_map(|batch| &batch.payments);
+            let later_rows = PaymentList::new(
+                later_payments.map(|(_, it)| (it.request.payee, it.request.amount)),
+            );
+            let get_total = |payee| {
+                let later_amount: u64 = later_rows.iter_payee(payee).map(|row| row.amount).sum();
+                self.chain.cut.get_totals(self.member).get(payee) - later_amount
+            };
+            let batch = SentBatch::new(head.clone(), batch.salt_seed, payments, get_total).into();
+            self.payments.outbox.push_certified(UnsavedBatch { batch, queue_indexes });
+        }
+        if !self.payments.is_saving_deferred {
+            self.save_certified_batches(u64::MAX, history);
         }
     }
 }

@@ -1,0 +1,137 @@
+//! Pages through the copies of the member's receipts at every other member, after a loss of its disks.
+//!
+//! The copies may exceed the memory. So a member is asked for more of one payee's only once the recovery
+//! has passed those that it has sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kupari_types::AccountId;
+
+use super::BackupItem;
+use super::cipher::decrypt_item;
+use crate::message::Direction::Outgoing;
+use crate::message::{CopyPage, FeedMessage};
+use crate::step::Step;
+
+const QUERY_TIMEOUT_MS: u64 = 3_000;
+
+/// What one member may still have of one payee's receipts.
+#[derive(Default)]
+struct Scan {
+    /// It has sent every copy that ends at or below this sequence number.
+    next_sequence: u64,
+    /// The `from_sequence` of the latest query.
+    queried_sequence: Option<u64>,
+    /// Since when the recovery has needed its next valid copy.
+    due_ms: Option<u64>,
+}
+
+#[derive(Default)]
+struct Holder {
+    /// By payee, until the member has answered with an empty page.
+    scans: BTreeMap<AccountId, Scan>,
+    next_query_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct CopyFetcher {
+    /// The payees whose scans have started.
+    payees: BTreeSet<AccountId>,
+    holders: BTreeMap<AccountId, Holder>,
+}
+
+fn get_covered_sequence(step: &Step, payee: AccountId) -> u64 {
+    step.state().get_coverage(Outgoing, payee).next_sequence
+}
+
+impl CopyFetcher {
+    /// `payees` are those whose payments the history lacks.
+    pub fn advance(&mut self, step: &mut Step, payees: &[AccountId]) {
+        for &payee in payees.iter().filter(|&&payee| self.payees.insert(payee)) {
+            for (peer, _) in step.membership.registry.iter_firms().filter(|it| it.0 != step.member)
+            {
+                self.holders.entry(peer).or_default().scans.insert(payee, Scan::default());
+            }
+        }
+        let now_ms = step.now_ms();
+        self.holders.retain(|&peer, holder| {
+            let is_due = holder.next_query_ms <= now_ms
+                && step.peers.is_connected(peer)
+                && !step.is_backlogged();
+            let mut query = Vec::new();
+            for (&payee, scan) in &mut holder.scans {
+                let from_sequence = get_covered_sequence(step, payee);
+                if scan.next_sequence <= from_sequence && payees.binary_search(&payee).is_ok() {
+                    scan.due_ms.get_or_insert(now_ms);
+                    if is_due {
+                        // A repeated query keeps its sequence number, so that a slow answer is of use.
+                        query.push((payee, *scan.queried_sequence.get_or_insert(from_sequence)));
+                    }
+                }
+            }
+            if !query.is_empty() {
+                holder.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
+                step.send(peer, FeedMessage::ReceiptCopyQuery(query));
+            }
+            !holder.scans.is_empty()
+        });
+    }
+
+    pub fn handle_connected(&mut self, peer: AccountId) {
+        self.holders.entry(peer).and_modify(|holder| holder.next_query_ms = 0);
+    }
+
+    /// Returns the valid items in the expected ones of the `pages` of `peer`.
+    pub fn handle_pages(
+        &mut self,
+        step: &Step,
+        peer: AccountId,
+        pages: Vec<CopyPage>,
+    ) -> Vec<BackupItem> {
+        let (Some(holder), mut items) = (self.holders.get_mut(&peer), Vec::new()) else {
+            return Vec::new();
+        };
+        for CopyPage { payee, from_sequence, copies } in pages {
+            let Some(scan) = holder
+                .scans
+                .get_mut(&payee)
+                .filter(|it| it.queried_sequence == Some(from_sequence))
+            else {
+                continue;
+            };
+            let Some(last) = copies.last() else {
+                holder.scans.remove(&payee);
+                holder.next_query_ms = 0;
+                continue;
+            };
+            let valid_items = copies.iter().filter_map(|copy| decrypt_item(step, &copy.ciphertext));
+            let count = items.len();
+            items.extend(
+                valid_items.filter(|item| item.payee == payee && item.ends_after(from_sequence)),
+            );
+            (scan.next_sequence, scan.queried_sequence) = (last.next_sequence, None);
+            if items.len() > count {
+                (scan.due_ms, holder.next_query_ms) = (None, 0);
+            }
+        }
+        items
+    }
+
+    /// Iterates over the members that may have the next receipt of `payee`, each with since when it is needed.
+    pub fn iter_awaited_holders(
+        &self,
+        step: &Step,
+        payee: AccountId,
+    ) -> impl Iterator<Item = (AccountId, u64)> {
+        let (covered_sequence, now_ms) = (get_covered_sequence(step, payee), step.now_ms());
+        self.holders.iter().filter_map(move |(&peer, holder)| {
+            let scan =
+                holder.scans.get(&payee).filter(|it| it.next_sequence <= covered_sequence)?;
+            Some((peer, scan.due_ms.unwrap_or(now_ms)))
+        })
+    }
+
+    pub fn has_started(&self, payee: AccountId) -> bool {
+        self.payees.contains(&payee)
+    }
+}

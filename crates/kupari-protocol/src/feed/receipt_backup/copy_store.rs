@@ -1,0 +1,95 @@
+//! Stores other payers' encrypted receipts in the history, within a quota, and returns them.
+
+use std::collections::VecDeque;
+use std::io;
+
+use kupari_types::AccountId;
+
+use crate::feed::record::FeedRecord;
+use crate::history::ReceiptCopy;
+use crate::history::receipt_copies::read_copies;
+use crate::message::{CopyPage, FeedMessage, MAX_COPY_COUNT};
+use crate::payments::failure_backup::is_successor;
+use crate::state::{Committed, MemberState};
+use crate::step::Step;
+
+/// A copy counts as at least this size, which bounds their number. A receipt is larger.
+const MIN_COPY_BYTES: usize = 256;
+/// The quota of a payer whose successors have all failed is this many times smaller than its own.
+const FALLBACK_QUOTA_DIVISOR: u64 = 32;
+/// An answer ends with the page at which it reaches this size.
+const ANSWER_BYTES: usize = 1 << 20;
+
+/// Returns what `copies` cost of a quota.
+pub(super) fn count_quota_bytes(copies: &[ReceiptCopy]) -> usize {
+    copies.iter().map(|copy| copy.ciphertext.len().max(MIN_COPY_BYTES)).sum()
+}
+
+#[derive(Default)]
+pub(crate) struct CopyStore {
+    /// The `store_count` that must be committed first, the payer and its nonce.
+    pending_acks: VecDeque<(u64, AccountId, u64)>,
+}
+
+impl CopyStore {
+    /// Ignores the request if the quota of `payer` is used up. The payer then turns to other members.
+    pub fn store_copies(
+        &mut self,
+        step: &mut Step,
+        payer: AccountId,
+        nonce: u64,
+        copies: Vec<ReceiptCopy>,
+    ) {
+        let (quotas, now_ms) =
+            (&step.state().receipt_copies().payer_quotas, step.get_timestamp_ms());
+        let mut quota = quotas.get(&payer).copied().unwrap_or_default();
+        let is_valid = |copy: &ReceiptCopy| step.membership.registry.is_payee(copy.payee);
+        if !step.is_version_9_active()
+            || step.is_backlogged()
+            || !quota.has_share(now_ms, 0)
+            || copies.is_empty()
+            || !copies.iter().all(is_valid)
+        {
+            return;
+        }
+        let quota_bytes = match is_successor(&step.membership, step.member, payer) {
+            true => 2 * step.tuning.receipt_quota_bytes,
+            false => step.tuning.receipt_quota_bytes / FALLBACK_QUOTA_DIVISOR,
+        };
+        quota.charge_bytes(now_ms, count_quota_bytes(&copies), quota_bytes);
+        step.record(FeedRecord::StoreReceiptCopies { payer, copies, quota });
+        self.pending_acks.push_back((step.state().receipt_copies().store_count, payer, nonce));
+    }
+
+    pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
+        let store_count = committed.receipt_copies().store_count;
+        while let Some((_, payer, nonce)) = self.pending_acks.pop_front_if(|it| it.0 <= store_count)
+        {
+            step.send(payer, FeedMessage::ReceiptCopiesAck(nonce));
+        }
+    }
+}
+
+/// Answers the `query` of `payer`. Its payees share the answer's size, and each page has a whole copy.
+pub(crate) fn create_copy_pages(
+    committed: &mut Committed<'_>,
+    payer: AccountId,
+    query: &[(AccountId, u64)],
+) -> io::Result<Vec<CopyPage>> {
+    let has_copies = committed.state.receipt_copies().payer_quotas.contains_key(&payer);
+    let page_bytes = ANSWER_BYTES / query.len().max(1);
+    let limits = [page_bytes, (page_bytes / MIN_COPY_BYTES).clamp(1, MAX_COPY_COUNT)];
+    let (mut pages, mut byte_count) = (Vec::new(), 0);
+    for &(payee, from_sequence) in query {
+        let copies = match has_copies {
+            true => read_copies(committed.history, [payer, payee], from_sequence, limits)?,
+            false => Vec::new(),
+        };
+        byte_count += count_quota_bytes(&copies);
+        pages.push(CopyPage { payee, from_sequence, copies });
+        if byte_count >= ANSWER_BYTES {
+            break;
+        }
+    }
+    Ok(pages)
+}

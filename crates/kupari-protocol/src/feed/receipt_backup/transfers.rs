@@ -1,0 +1,159 @@
+//! Sends encrypted receipts to other members until enough of them have stored each.
+//!
+//! The nearest reachable successors get them first. A member that misses a timeout is passed over for a
+//! while, and each timeout doubles the number of further receivers, up to the whole committee.
+
+use std::collections::BTreeMap;
+
+use kupari_types::{AccountId, MemberSet};
+use rand::RngExt;
+
+use super::copy_store::count_quota_bytes;
+use super::get_copy_count;
+use crate::history::ReceiptCopy;
+use crate::message::{FeedMessage, MAX_COPY_COUNT};
+use crate::payments::failure_backup::iter_members_after;
+use crate::step::Step;
+
+/// A transfer ends with the copy at which it reaches this size.
+const TRANSFER_BYTES: usize = 256 << 10;
+/// No further transfer starts while those that are under way have this size.
+const MAX_ACTIVE_BYTES: usize = 2 << 20;
+/// A timeout is longer by the time that the active transfers take at this rate.
+const MIN_BYTES_PER_MS: usize = 128;
+/// How long a member that has missed a timeout is the last choice, unless it answers or reconnects.
+const PENALTY_MS: u64 = 600_000;
+/// The least time before a member gets a transfer again. It would store it twice.
+const RESEND_DELAY_MS: u64 = 3_000;
+
+struct Transfer {
+    /// The first sequence number of the batch that the copies are from.
+    first_sequence: u64,
+    copies: Vec<ReceiptCopy>,
+    holders: MemberSet,
+    /// The members whose answers are on time so far, with their deadlines.
+    receivers: Vec<(AccountId, u64)>,
+    /// The members that have missed their deadlines, with those.
+    late_receivers: BTreeMap<AccountId, u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Transfers {
+    /// By nonce, which increases.
+    transfers: BTreeMap<u64, Transfer>,
+    next_nonce: Option<u64>,
+    active_bytes: usize,
+    /// By member, the end of its penalty.
+    penalties_ms: BTreeMap<AccountId, u64>,
+}
+
+impl Transfers {
+    pub fn has_room(&self) -> bool {
+        self.active_bytes < MAX_ACTIVE_BYTES
+    }
+
+    /// Returns the lowest `first_sequence` of an unfinished transfer.
+    pub fn find_first_sequence(&self) -> Option<u64> {
+        self.transfers.values().map(|transfer| transfer.first_sequence).min()
+    }
+
+    pub fn push_copies(&mut self, step: &mut Step, first_sequence: u64, copies: Vec<ReceiptCopy>) {
+        let mut copies = copies.into_iter().peekable();
+        while copies.peek().is_some() {
+            let (mut chunk, mut byte_count) = (Vec::new(), 0);
+            while let Some(copy) =
+                copies.next_if(|_| byte_count < TRANSFER_BYTES && chunk.len() < MAX_COPY_COUNT)
+            {
+                byte_count += copy.ciphertext.len();
+                chunk.push(copy);
+            }
+            self.active_bytes += count_quota_bytes(&chunk);
+            // An answer to an earlier leader must not count.
+            let nonce = self.next_nonce.get_or_insert_with(|| step.rng.random::<u64>() >> 1);
+            *nonce += 1;
+            let (holders, receivers, late_receivers) = Default::default();
+            self.transfers.insert(
+                *nonce,
+                Transfer { first_sequence, copies: chunk, holders, receivers, late_receivers },
+            );
+        }
+    }
+
+    pub fn handle_connected(&mut self, peer: AccountId) {
+        self.penalties_ms.remove(&peer);
+        self.transfers.values_mut().for_each(|transfer| _ = transfer.late_receivers.remove(&peer));
+    }
+
+    pub fn handle_ack(&mut self, peer: AccountId, nonce: u64) {
+        self.penalties_ms.remove(&peer);
+        if let Some(transfer) = self.transfers.get_mut(&nonce)
+            && (transfer.receivers.extract_if(.., |it| it.0 == peer).next().is_some()
+                || transfer.late_receivers.remove(&peer).is_some())
+        {
+            transfer.holders.insert(peer);
+        }
+    }
+
+    /// Ends the transfers that enough members have stored, and sends the others on. Returns the next deadline.
+    pub fn advance(&mut self, step: &mut Step, timeout_ms: u64) -> u64 {
+        let (copy_count, now_ms) = (get_copy_count(step), step.now_ms());
+        for (_, finished) in self.transfers.extract_if(.., |_, it| it.holders.len() >= copy_count) {
+            self.active_bytes -= count_quota_bytes(&finished.copies);
+        }
+        let new_deadline_ms =
+            now_ms + timeout_ms + (copy_count * self.active_bytes / MIN_BYTES_PER_MS) as u64;
+        let mut next_deadline_ms = u64::MAX;
+        for (&nonce, transfer) in &mut self.transfers {
+            let is_late = |&mut (peer, deadline_ms): &mut _| {
+                deadline_ms <= now_ms || !step.peers.is_connected(peer)
+            };
+            for (peer, _) in transfer.receivers.extract_if(.., is_late) {
+                transfer.late_receivers.insert(peer, now_ms);
+                self.penalties_ms.insert(peer, now_ms + PENALTY_MS);
+            }
+            let missing_count = copy_count - transfer.holders.len();
+            if transfer.receivers.len() < missing_count {
+                let count =
+                    (missing_count - transfer.receivers.len()).max(transfer.late_receivers.len());
+                for peer in
+                    transfer.select_receivers(step, &self.penalties_ms).into_iter().take(count)
+                {
+                    transfer.late_receivers.remove(&peer);
+                    transfer.receivers.push((peer, new_deadline_ms));
+                    step.send(
+                        peer,
+                        FeedMessage::StoreReceiptCopies { nonce, copies: transfer.copies.clone() },
+                    );
+                }
+            }
+            let deadlines = transfer.receivers.iter().map(|it| it.1);
+            next_deadline_ms =
+                deadlines.fold(next_deadline_ms, u64::min).min(now_ms + RESEND_DELAY_MS);
+        }
+        next_deadline_ms
+    }
+}
+
+impl Transfer {
+    /// Returns the members that may get the transfer now, best first.
+    fn select_receivers(
+        &self,
+        step: &Step,
+        penalties_ms: &BTreeMap<AccountId, u64>,
+    ) -> Vec<AccountId> {
+        let now_ms = step.now_ms();
+        let mut peers =
+            Vec::from_iter(iter_members_after(&step.membership, step.member).filter(|&peer| {
+                step.peers.is_reachable(peer, now_ms)
+                    && !self.holders.contains(peer)
+                    && self.receivers.iter().all(|it| it.0 != peer)
+                    && self
+                        .late_receivers
+                        .get(&peer)
+                        .is_none_or(|late_ms| late_ms + RESEND_DELAY_MS <= now_ms)
+            }));
+        let has_penalty = |peer| penalties_ms.get(&peer).is_some_and(|&end_ms| now_ms < end_ms);
+        peers.sort_by_key(|&peer| (self.late_receivers.get(&peer).copied(), has_penalty(peer)));
+        peers
+    }
+}

@@ -1,0 +1,61 @@
+//! The quotas for the copies of receipts that the member sends and stores.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::AccountId;
+
+use crate::history::{HistoryBody, ReceiptCopy};
+use crate::state::{HistorySink, MemberState};
+
+/// The time in which a used-up quota becomes whole again.
+const QUOTA_PERIOD_MS: u64 = 24 * 3_600_000;
+
+/// A token bucket on the Unix clock, which holds and gains `quota_bytes` per [`QUOTA_PERIOD_MS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CopyQuota {
+    /// When it is whole again.
+    full_ms: u64,
+}
+
+impl CopyQuota {
+    /// Returns whether more than `percentage` of the quota is left at `now_ms`.
+    pub fn has_share(self, now_ms: u64, percentage: u64) -> bool {
+        self.full_ms.saturating_sub(now_ms) < QUOTA_PERIOD_MS / 100 * (100 - percentage)
+    }
+
+    pub fn charge_bytes(&mut self, now_ms: u64, byte_count: usize, quota_bytes: u64) {
+        let cost_ms = (byte_count as u64 * QUOTA_PERIOD_MS).div_ceil(quota_bytes.max(1));
+        self.full_ms = self.full_ms.max(now_ms).saturating_add(cost_ms);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CopyState {
+    /// For the copies that the member sends.
+    pub own_quota: CopyQuota,
+    /// By payer, for the copies that the member stores. Its history has none of any other payer.
+    pub payer_quotas: BTreeMap<AccountId, CopyQuota>,
+    /// The number of `FeedRecord::StoreReceiptCopies`, which shows whether one is not committed yet.
+    pub store_count: u64,
+}
+
+impl MemberState {
+    pub(crate) fn receipt_copies(&self) -> &CopyState {
+        &self.feed.receipt_copies
+    }
+
+    pub(in crate::feed) fn store_receipt_copies(
+        &mut self,
+        payer: AccountId,
+        copies: &[ReceiptCopy],
+        quota: CopyQuota,
+        history: &mut HistorySink<'_>,
+    ) {
+        self.feed.receipt_copies.payer_quotas.insert(payer, quota);
+        self.feed.receipt_copies.store_count += 1;
+        for copy in copies {
+            history.push(self.time_ms, || HistoryBody::ReceiptCopy(payer, copy.clone()));
+        }
+    }
+}
