@@ -6,7 +6,7 @@
 
 | How it showed | Before | After |
 |---|---|---|
-| An unrequested `CutReply` of 15 MiB every second: the member's longest wait for a payment | 10 to 14 s | 1.0 s |
+| An unrequested `CutReply` of 15 MiB every second: the member's longest wait for a payment | 10 to 14 s | 0.3 s |
 | 70 MiB of upload parts that wait: the growth of the ledger's memory | 1,168 MiB | 79 MiB |
 | Unsigned fraud proofs of 2 MiB on 120 connections: the longest wait for a deposit's admission | 24 s | 1.4 s |
 

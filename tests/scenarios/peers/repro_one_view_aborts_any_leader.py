@@ -17,8 +17,8 @@ def reproduce_fault():
     with RawCluster(MEMBER_COUNT, ["--block-interval", "1s"]) as cluster:
         submit_saved_payment(cluster.members[0][0], "before", "member-1", 1)
         view = encode_unsigned_view(1 if IS_CONTROL else 2**32 - 1)
-        # No entries, no batches, `Some(SignedView::Whole(view))` and no packed batches.
-        message, exits = bytes([CUT_REPLY_TAG]) + bytes(8) + b"\x01\x00" + view + b"\x00", []
+        # No entries, no batches, and `Some(SignedView::Whole(view))`.
+        message, exits = bytes([CUT_REPLY_TAG]) + bytes(8) + b"\x01\x00" + view, []
         for _ in range(ROUND_COUNT):
             cluster.send_messages(cluster.honest_members, message)
             exits += restart_exited_nodes(cluster.nodes, 0.4)

@@ -15,7 +15,7 @@ import time
 
 from dishonest_chain import DishonestChain
 from peer_messages import *
-from support.prelude import IS_CONTROL, print_log, run_reproduction, submit_saved_payment, wait_until
+from support.prelude import IS_CONTROL, SetupError, print_log, run_reproduction, submit_saved_payment, wait_until
 
 MEMBER_COUNT, DISHONEST, VICTIM, OTHERS = 4, 3, 0, [1, 2]
 PAYMENT_COUNT, ROUND_COUNT, MAX_HISTORY_BYTES = 8_192, 5, 50_000_000
@@ -30,7 +30,7 @@ def encode_remittances(index, byte_count):
 
 
 def encode_cut_reply(entries=(), batches=()):
-    return bytes([CUT_REPLY_TAG]) + encode_list(entries) + encode_list(batches) + b"\x00\x00"
+    return bytes([CUT_REPLY_TAG]) + encode_list(entries) + encode_list(batches) + b"\x00"
 
 
 def wait_for_head(cluster, member, index, timeout_seconds):
@@ -48,10 +48,12 @@ def run_round(cluster, chain):
     # The victim accepts a reply only while its request is outstanding, and an announcement makes it send one.
     reply = encode_cut_reply(entries=[certified + skip.signature + chain.encode_totals()])
     announcement = bytes([ANNOUNCE_TAG]) + encode_list([struct.pack("<HQ", DISHONEST, skip.index)])
-    for _ in range(200):
+    for _ in range(600):
         cluster.send_messages([VICTIM], announcement, reply, bytes([CERTIFIED_TAG]) + certified)
         if wait_for_head(cluster, VICTIM, skip.index, 0.05):
             break
+    else:
+        raise SetupError(f"member {VICTIM} merges the skip at index {skip.index}")
     cluster.send_messages(OTHERS, bytes([CERTIFIED_TAG]) + certified)
 
 
