@@ -95,13 +95,12 @@ pub(crate) fn unblock_payments(
     Ok(())
 }
 
-/// Returns the tokens that have submitted, approved or released `request`, unless it waits for an approval.
+/// Returns the tokens that have submitted, approved or released `request`.
 fn iter_authorizers(request: &PaymentRequest) -> impl Iterator<Item = &TokenName> {
     let options = &request.options;
     let actors =
         [ActionKind::Approve, ActionKind::Release].map(|it| options.controls()?.find_actor(it));
-    let needs_approval = options.test_controls(|controls| controls.needs_approval);
-    actors.into_iter().flatten().chain([&options.created_by]).filter(move |_| !needs_approval)
+    actors.into_iter().flatten().chain([&options.created_by])
 }
 
 /// Holds the queued payments that depend on the token `revoked_name`, which `actor` revokes.

@@ -100,7 +100,7 @@ fn revocation_covers_each_secret_that_had_the_name_and_each_name_of_those() {
     for (name, byte) in [("erp", 1), ("erp", 2), ("alias", 2), ("other", 3)] {
         revocations.register_token(&mut step, &create_credential(name, byte));
     }
-    revocations.register_token(&mut step, &create_credential("early", 9));
+    revocations.register_token(&mut step, &create_credential("early", 9), false);
     revocations.revoke_token(&mut step, &Actor::default(), "early".into(), None).unwrap();
     assert!(authenticate(&step, create_credential("early", 9)).is_err());
     assert!(step.state().access.configured_tokens.is_empty(), "version 8 has no such record");
@@ -132,7 +132,7 @@ fn revocation_covers_each_secret_that_had_the_name_and_each_name_of_those() {
         let credential = create_credential(name, byte);
         step.now.monotonic_ms = now_ms;
         revocations.register_token(&mut step, &credential);
-        assert_eq!(authenticate(&step, credential).is_ok(), is_valid, "{name} {byte}");
+        assert_eq!(authenticate(&step, credential, false).is_ok(), is_valid, "{name} {byte}");
     }
 }
 
