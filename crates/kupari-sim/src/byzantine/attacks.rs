@@ -281,8 +281,12 @@ impl Simulation {
         let honest_endorsers = self.checker.get_honest_endorsers(&root);
         let signers: MemberSet =
             honest_endorsers.iter().chain(self.checker.byzantine.iter()).collect();
-        let shares: Vec<_> =
-            signers.iter().map(|signer| RecordingSigner::new(signer).endorse(&message)).collect();
+        let create_share = |signer| {
+            let key_version =
+                self.membership.roster().find_epoch_key_version(signer, self.membership.epoch());
+            RecordingSigner::from_version(signer, key_version.unwrap_or(0)).endorse(&message)
+        };
+        let shares = Vec::from_iter(signers.iter().map(create_share));
         let aggregate = self.membership.registry.verifier().aggregate_endorsements(&shares)?;
         let certificate = Certificate {
             epoch: self.membership.epoch(),
