@@ -36,3 +36,9 @@ It also missed `peers/one_view_aborts_any_leader`, which a model found by other 
 
 Only one kind of failure, which the protocol allows: a payer that signs in format 2 can leave one of its own receipts out of a page. The payee's feed then reports the later payment first. By reading, the earlier one follows as a missing range.
 A receipt of format 2 has no total that would show the gap. A case now ends without a failure at that point.
+
+## How long it has run
+
+With the fixes, it ran for 1.3 core-hours of CPU time in all, on three or four cores. That is short of the eight that were planned.
+The final generator had 0.73 of them: 44,445 cases without a failure, which reached about 35,200 of 190,504 edges. Key replacements took effect only in that run.
+The edges include every instance of generic code, and the code that only clients, migrations and light accounts reach.
