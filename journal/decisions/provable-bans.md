@@ -14,6 +14,7 @@ A grace period of 10 s excused eight errors about the number of accounts. It sta
 | Payer's signature in a cut, a receipt, an audited head or an objection | Yes. A later key may sign an earlier header again, and the sender only relays it. | Dropped. A cut is asked for again with the sender's view. |
 | Payer's signature in a submission | Only if the receiver's view lacks the key of the link, or the generation | Banned otherwise |
 | Reported lock without the recovering member's own signature | Only if its view lacks its own key | Banned otherwise |
+| Returned failed ids with an invalid tag | Yes, if an earlier key was lost or stolen | Banned only while the member has its first key |
 | Payer's signature in a bundle | No. An aggregator bundles only active generations, whose key the certificate's epoch determines. | The aggregator is banned, never the collector |
 | Invalid sums of a collector | Yes | That collector's sums for that aggregator are dropped |
 | Copy of a bundle that is malformed or too large | Yes, as a relay of format version 8 | The member that announced it is banned |

@@ -122,16 +122,23 @@ impl LedgerClient {
     /// The ledger of an earlier release has the roster only in its view. If this client may not read that,
     /// its membership is returned as it is.
     pub async fn get_membership(&self) -> Result<Arc<Membership>, LedgerError> {
+        Ok(self.find_membership().await?.unwrap_or_else(|| self.membership.clone()))
+    }
+
+    /// Like [`Self::get_membership`], but returns `None` if this client may not read the roster.
+    pub async fn find_membership(&self) -> Result<Option<Arc<Membership>>, LedgerError> {
         match self.connection.send_request(self.connection.create_get_request("roster")).await {
-            Ok((_, body)) => {
-                self.membership.with_encoded_roster(&body).ok_or(LedgerError::InvalidSignature)
-            }
+            Ok((_, body)) => self
+                .membership
+                .with_encoded_roster(&body)
+                .map(Some)
+                .ok_or(LedgerError::InvalidSignature),
             Err(LedgerError::Refused(problem)) if problem.code == "not_found" => {
                 match self.get_view().await {
                     Err(LedgerError::Refused(problem)) if problem.code == Problem::UNAUTHORIZED => {
-                        Ok(self.membership.clone())
+                        Ok(None)
                     }
-                    result => Ok(self.membership.with_roster(&result?.governance.roster)),
+                    result => Ok(Some(self.membership.with_roster(&result?.governance.roster))),
                 }
             }
             Err(error) => Err(error),

@@ -59,11 +59,7 @@ impl RosterSources<'_> {
         let fetch = async {
             match self.ask_ledger(known).await {
                 Ok(membership) => Ok(membership),
-                Err(error) => {
-                    let answer =
-                        timeout(SOURCE_TIMEOUT, self.ask_nodes(known, &is_sufficient)).await;
-                    answer.ok().flatten().ok_or(error)
-                }
+                Err(error) => self.fetch_from_nodes(known, &is_sufficient).await.ok_or(error),
             }
         };
         let run = || {
@@ -74,6 +70,15 @@ impl RosterSources<'_> {
             result
         };
         std::thread::scope(|scope| scope.spawn(run).join().expect("the thread does not panic"))
+    }
+
+    /// Returns `known` with a node's roster for which `is_sufficient` holds, if one arrives before the timeout.
+    pub async fn fetch_from_nodes(
+        &self,
+        known: &Arc<Membership>,
+        is_sufficient: impl Fn(&Membership) -> bool,
+    ) -> Option<Arc<Membership>> {
+        timeout(SOURCE_TIMEOUT, self.ask_nodes(known, is_sufficient)).await.ok().flatten()
     }
 
     async fn ask_ledger(&self, known: &Arc<Membership>) -> Result<Arc<Membership>> {

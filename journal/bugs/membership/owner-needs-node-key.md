@@ -14,8 +14,8 @@ genesis file and a name. `member join` and `member init` take any member's curre
 Serving the roster only to owner keys and former node keys was rejected: with an offline owner key and a destroyed node key, the online machine has neither. Every receipt carries the roster anyway.
 
 **Cost.** The names, opening deposits and bonds of admitted firms are now as public as the founders'. After `--old-key-lost`, the backups and failed ids that other members hold are unreadable,
-because only the old key has their secret. The first test of that waited for good: the member banned every peer whose copy of its failed ids had the old tag. Such a member now
-continues the log from an unverified copy during a recovery. A dishonest peer can then make it hold its payments for a confirmation.
+because only the old key has their secret. The first test of that waited for good: the member banned every peer whose copy of its failed ids had the old tag. The first remedy for that
+[was unsafe](unreadable-failed-ids.md).
 
 **Tests.** In `membership/`: `second_stolen_key_cannot_be_replaced`, `frozen_member_cannot_leave_or_redeem`, `lost_node_key_cannot_be_replaced` and `outsider_cannot_prove_fraud_of_joined_member`.
 Also `admitted_firm_with_new_key_cannot_reinstall`, `offline_signed_leave_omits_saved_payment` and `rotation_from_outdated_configuration_loses_ids`.

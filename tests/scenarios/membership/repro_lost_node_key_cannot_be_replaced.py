@@ -48,6 +48,18 @@ def reproduce_bug():
             network.require_command("member", "join", *public_options, *join_options)
             firm.write_nodes(firm.directory)
         firm.start()
+        if not HAS_DATA:
+
+            def has_gap(node):
+                return (node.get_status().get("member_status") or {}).get("failed_ids_lost")
+
+            if not wait_until(lambda: any(map(has_gap, firm.nodes)), 60):
+                return "the firm does not hold its payments although its cancellation is unreadable"
+            path = f"/v1/unrecovered/{firm.name}/reconcile"
+            require_value(
+                wait_until(lambda: any(node.call_api("POST", path)[0] == 202 for node in firm.nodes), 30),
+                "the firm reconciles",
+            )
         if not firm.pay("after", "m0", 10, timeout=60):
             return f"the firm does not pay with its new key: {firm.nodes[0].get_status()}"
         firm.require_payment("before", "m0", 100)

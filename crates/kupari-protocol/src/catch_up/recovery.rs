@@ -37,7 +37,9 @@ use crate::chain::handler::handle_announcement;
 use crate::chain::record::ChainRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};
-use crate::payments::failure_backup::{FailureBackup, find_copy_for_recovery, recover_failed_ids};
+use crate::payments::failure_backup::{
+    FailureBackup, find_copy_for_recovery, get_query_position, recover_failed_ids,
+};
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
@@ -100,7 +102,9 @@ impl LockRecovery {
         if report.nonce != self.nonce || self.reporters.contains(from) {
             return Ok(());
         }
-        report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, *copy))?;
+        report
+            .failed_ids
+            .map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, from, *copy))?;
         let (mut heads, locks) = (report.later_heads, report.locks);
         handle_announcement(step, chain, from, heads.clone())?;
         if locks.iter().any(|batch| batch.header().payer != step.member) {
@@ -216,7 +220,7 @@ impl LockRecovery {
 
     fn send_queries(&mut self, step: &mut Step) {
         let (now_ms, indexes) = (step.now_ms(), list_head_indexes(step));
-        let failure_end = step.state().get_failure_log(step.member).end;
+        let failure_end = get_query_position(step);
         self.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
         for (peer, query_ms) in step.membership.registry.accounts().zip(&mut self.query_ms) {
             if self.reporters.contains(peer) || !step.peers.is_reachable(peer, now_ms) {

@@ -58,7 +58,14 @@ pub(crate) fn store_signed_suffix(
         + size_of::<u64>() * stored.ids.len() / WRITE_COST_FACTOR;
     // The owner may have missed some admissions.
     let max_length = 2 * step.state().get_failure_capacity();
-    let is_stored = store_verified_copy(step, owner, signed, max_length, is_urgent);
+    // A thief of a replaced key may have stored an unsigned copy with any count.
+    let replaces_unsigned_copy = signed.signature.key_version > 0
+        && end.count > 0
+        && !step.state().failure_signatures().contains_key(&owner);
+    let is_stored = match replaces_unsigned_copy {
+        true => store_signed_copy(step, owner, signed, max_length, is_urgent),
+        false => store_verified_copy(step, owner, signed, max_length, is_urgent),
+    };
     if committee_version >= step.membership.get_next_committee_version()
         || failure_backup.handover.admit_stale_owner(step, is_stored)
     {
@@ -78,12 +85,22 @@ pub(super) fn store_verified_copy(
     max_length: usize,
     is_urgent: bool,
 ) -> bool {
-    let state = step.state();
-    let is_valid = state.lacks_failure_copy(owner, signed.get_version())
-        && signed.complete_copy(state.get_failure_log(owner)).is_some_and(|copy| {
-            copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
-                && signed.signature.verify_copy(&step.membership, owner, &copy)
-        });
+    step.state().lacks_failure_copy(owner, signed.get_version())
+        && store_signed_copy(step, owner, signed, max_length, is_urgent)
+}
+
+/// Like [`store_verified_copy`], but also for a copy that is not later than the stored one.
+fn store_signed_copy(
+    step: &mut Step,
+    owner: AccountId,
+    signed: SignedSuffix,
+    max_length: usize,
+    is_urgent: bool,
+) -> bool {
+    let is_valid = signed.complete_copy(step.state().get_failure_log(owner)).is_some_and(|copy| {
+        copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
+            && signed.signature.verify_copy(&step.membership, owner, &copy)
+    });
     if is_valid {
         let record = PaymentsRecord::StoreSignedFailedIds(owner, signed);
         if is_urgent { step.record(record) } else { step.record_lazily(record) }

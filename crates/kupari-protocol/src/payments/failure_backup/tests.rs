@@ -1,3 +1,4 @@
+use kupari_types::crypto::{Endorsement, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::{TestNetwork, iter_mutations};
 
@@ -120,10 +121,10 @@ fn backup_replica_cannot_change_a_failure() {
     let truncated_copy = FailureLog { ids: copy.iter_ids_after(1).collect(), ..copy };
     let mutations = iter_mutations(&encoded_copy).filter_map(|bytes| decode(&bytes).ok());
     for mutation in mutations.chain([truncated_copy]).filter(|mutation| *mutation != copy) {
-        _ = recover_failed_ids(&mut restored, failure_backup, mutation);
+        _ = recover_failed_ids(&mut restored, failure_backup, AccountId(1), mutation);
         assert_eq!(*restored.state(), initial_state);
     }
-    recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
+    recover_failed_ids(&mut restored, failure_backup, AccountId(1), copy).unwrap();
     assert_eq!(
         restored.working.failure_key.find_failure(restored.state(), "0"),
         Some(Failure::Cancelled)
@@ -141,13 +142,13 @@ fn forgotten_failure_is_either_recovered_or_holds_payments_until_reconciled() {
         let copy = cancel_ids(&mut create_step(&network), count);
         let mut restored = create_step(&network);
         let failure_backup = &mut create_backup(&restored);
-        recover_failed_ids(&mut restored, failure_backup, copy.clone()).unwrap();
+        recover_failed_ids(&mut restored, failure_backup, AccountId(1), copy.clone()).unwrap();
         let failures = ["0", "1", "other"]
             .map(|id| restored.working.failure_key.find_failure(restored.state(), id));
         assert_eq!(failures, [expected_failure, Some(Failure::Cancelled), None]);
         assert_eq!(restored.state().get_holds().find_reason(0, &request), expected_hold);
         restored.record(PaymentsRecord::ReconcilePayee(OWNER));
-        recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
+        recover_failed_ids(&mut restored, failure_backup, AccountId(1), copy).unwrap();
         assert_eq!(restored.state().get_holds().find_reason(0, &request), None);
     }
 }
@@ -193,7 +194,7 @@ fn copy_from_before_an_admission_is_recovered() {
         let mut restored = create_step(&TestNetwork::new(34, 0));
         restored.working.failure_key = FailureKey(Digest::default());
         let failure_backup = &mut create_backup(&restored);
-        recover_failed_ids(&mut restored, failure_backup, copy).unwrap();
+        recover_failed_ids(&mut restored, failure_backup, AccountId(1), copy).unwrap();
         assert_eq!(restored.state().get_failure_log(OWNER).end, log.end);
     }
 }
@@ -228,5 +229,88 @@ fn signed_copy_is_continued_only_by_its_owner() {
         assert!(store_copy(OWNER, signed.clone()) && !store_copy(OWNER, signed));
         end = log.end;
         assert_eq!(holder.state().get_failure_log(OWNER).ids, log.ids);
+    }
+}
+
+/// The second node key of a member.
+struct SecondKey(std::sync::Arc<dyn Signer>, Vec<Digest>);
+
+impl Signer for SecondKey {
+    fn sign(&self, message: &Digest) -> Signature {
+        self.0.sign(message)
+    }
+
+    fn endorse(&self, message: &Digest) -> Endorsement {
+        self.0.endorse(message)
+    }
+
+    fn derive_secret(&self) -> Digest {
+        self.1[0]
+    }
+
+    fn list_secrets(&self) -> Vec<Digest> {
+        self.1.clone()
+    }
+
+    fn key_version(&self) -> kupari_types::KeyVersion {
+        1
+    }
+}
+
+/// Returns the step of an owner with an empty disk, in the recovery of its second key.
+fn create_recovering_step(network: &TestNetwork, is_key_lost: bool) -> (Step, FailureBackup) {
+    let mut step = create_step(network);
+    step.secrets.retain(|_| !is_key_lost);
+    step.secrets.push(Digest([7; 32]));
+    let signer = SecondKey(network.keys[0].clone(), step.secrets.clone());
+    step.gate = crate::step::gate::Gate::new(std::sync::Arc::new(signer), 1);
+    step.working.failure_key = FailureKey(step.secrets[0]);
+    step.begin_test_recovery();
+    let mut failure_backup = create_backup(&step);
+    evict_unreadable_ids(&mut step, &mut failure_backup);
+    (step, failure_backup)
+}
+
+#[test]
+fn unverified_copies_hold_payments_only_if_an_honest_member_may_have_one() {
+    let network = TestNetwork::new(4, 0);
+    for (is_key_lost, has_verified_copy, unverified_count, expected_gap) in [
+        (true, false, 1, true),
+        (true, true, 1, false),
+        (true, true, 2, true),
+        (false, false, 1, false),
+        (false, false, 2, true),
+    ] {
+        let verified = cancel_ids(&mut create_recovering_step(&network, is_key_lost).0, 1);
+        let (mut step, mut failure_backup) = create_recovering_step(&network, is_key_lost);
+        let copies = std::iter::repeat_n(create_long_log(100), unverified_count);
+        for (copy, peer) in copies.chain(has_verified_copy.then_some(verified)).zip(1..) {
+            recover_failed_ids(&mut step, &mut failure_backup, AccountId(peer), copy).unwrap();
+        }
+        finish_recovery(&mut step, &mut failure_backup);
+        let (state, capacity) = (step.state(), step.state().get_failure_capacity());
+        assert_eq!(state.has_forgotten_failures(), expected_gap);
+        assert_eq!(step.working.failure_key.find_failure(state, "0").is_some(), has_verified_copy);
+        // A backup replica of format version 8 takes only a longer log that is complete.
+        let log = state.get_failure_log(OWNER);
+        assert_eq!(create_long_log(100).can_apply_suffix(log, capacity), expected_gap);
+    }
+}
+
+#[test]
+fn forged_copy_with_a_valid_tag_hides_no_cancellation_and_overflows_no_count() {
+    let network = TestNetwork::new(4, 0);
+    for count in [100, u64::MAX] {
+        let genuine = cancel_ids(&mut create_recovering_step(&network, false).0, 1);
+        let (mut step, mut failure_backup) = create_recovering_step(&network, false);
+        let mut forged = create_long_log(1);
+        forged.end.count = count;
+        forged.tag = step.working.failure_key.compute_tag(&forged);
+        for (peer, copy) in [(1, forged), (2, genuine)] {
+            recover_failed_ids(&mut step, &mut failure_backup, AccountId(peer), copy).unwrap();
+        }
+        step.record(PaymentsRecord::CancelId("later".to_owned()));
+        let failure = step.working.failure_key.find_failure(step.state(), "0");
+        assert_eq!(failure, Some(Failure::Cancelled));
     }
 }

@@ -76,6 +76,11 @@ impl FailureLog {
         self.end.count - self.ids.len() as u64
     }
 
+    /// Returns the position before the oldest retained entry.
+    pub(crate) fn get_start(&self) -> FailurePosition {
+        self.find_position(self.get_start_count()).unwrap_or_default()
+    }
+
     /// Iterates over the retained entries after the first `count` of the sequence.
     pub(crate) fn iter_ids_after(&self, count: u64) -> impl Iterator<Item = FailedId> {
         let skip_count = count.min(self.end.count).saturating_sub(self.get_start_count());

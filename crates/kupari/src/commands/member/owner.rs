@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::LedgerError;
 use kupari_files::read_key_file;
 use kupari_node::ledger_link::ViewStore;
-use kupari_node::roster::load_latest_membership;
+use kupari_node::roster::{RosterSources, load_latest_membership};
 use kupari_node::{Config, Setup};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::Problem;
@@ -50,8 +50,9 @@ pub(super) struct OwnerSession<'a> {
     config_file: Option<PathBuf>,
     config: Option<Config>,
     pub ledger: LedgerSession<'a>,
-    /// With the ledger's latest roster.
+    /// With the ledger's latest roster if `has_latest_roster`, and otherwise with this machine's.
     pub membership: Arc<Membership>,
+    pub has_latest_roster: bool,
     pub account: AccountId,
 }
 
@@ -61,11 +62,15 @@ impl OwnerArgs {
         &self,
         create_action: impl FnOnce(&Membership) -> Result<OwnerAction>,
     ) -> Result<()> {
-        let session = self.connect().await?;
+        let session = self.connect(None).await?;
         session.send_action(create_action(&session.membership)?, None).await
     }
 
-    pub(super) async fn connect(&self) -> Result<OwnerSession<'_>> {
+    /// The ledger of an earlier release needs a node key for its roster: `reader_keys`, or the configured one.
+    pub(super) async fn connect(
+        &self,
+        reader_keys: Option<Arc<SecretKeys>>,
+    ) -> Result<OwnerSession<'_>> {
         let config_file = match self.directory.as_ref().zip(self.member.as_ref()) {
             Some((directory, index)) => {
                 let index = index.parse().context("--member must be an index for --directory")?;
@@ -89,10 +94,22 @@ impl OwnerArgs {
                 (LedgerSession::for_outsider(&self.ledger, load_membership(genesis)?)?, name)
             }
         };
-        let membership = ledger.get_membership().await?;
+        let ledger = ledger.with_reader(reader_keys);
+        let (has_latest_roster, membership) = match ledger.find_membership().await? {
+            Some(membership) => (true, membership),
+            None => (false, ledger.get_membership().await?),
+        };
         let account = membership.registry.find_account(name);
         let account = account.with_context(|| format!("{name:?} is not a member"))?;
-        Ok(OwnerSession { args: self, config_file, config, ledger, membership, account })
+        Ok(OwnerSession {
+            args: self,
+            config_file,
+            config,
+            ledger,
+            membership,
+            has_latest_roster,
+            account,
+        })
     }
 }
 
@@ -100,6 +117,24 @@ impl OwnerSession<'_> {
     /// Returns the key that the configuration names, which may be an old one.
     pub fn read_node_keys(&self) -> Result<SecretKeys> {
         read_key_file(&self.config.as_ref().context("there is no --config")?.key_file)
+    }
+
+    /// Adopts a node's roster in which the account has a later key than in `membership`, if there is one.
+    pub async fn fetch_later_keys(&mut self) {
+        let Some((config, keys)) = self.config.as_ref().zip(self.read_node_keys().ok()) else {
+            return;
+        };
+        let sources = RosterSources {
+            ledger_url: &config.ledger_url,
+            address_book_file: &config.address_book_file,
+            member: Some(&config.member),
+            keys: &Arc::new(keys),
+        };
+        let count_keys = |it: &Membership| it.registry.iter_signing_keys(self.account).count();
+        let has_later_key = |it: &Membership| count_keys(it) > count_keys(&self.membership);
+        if let Some(membership) = sources.fetch_from_nodes(&self.membership, has_later_key).await {
+            self.membership = membership;
+        }
     }
 
     /// Executes or writes the account's next request. New node keys in `action` need a `key_proof`.
