@@ -100,9 +100,9 @@ fn revocation_covers_each_secret_that_had_the_name_and_each_name_of_those() {
     for (name, byte) in [("erp", 1), ("erp", 2), ("alias", 2), ("other", 3)] {
         revocations.register_token(&mut step, &create_credential(name, byte));
     }
-    revocations.register_token(&mut step, &create_credential("early", 9), false);
+    revocations.register_token(&mut step, &create_credential("early", 9));
     revocations.revoke_token(&mut step, &Actor::default(), "early".into(), None).unwrap();
-    assert!(authenticate(&step, create_credential("early", 9)).is_err());
+    assert!(authenticate(&step, create_credential("early", 9), false).is_err());
     assert!(step.state().access.configured_tokens.is_empty(), "version 8 has no such record");
     let mut view = (**step.state().ledger()).clone();
     Arc::make_mut(&mut view.governance).upgrade.active_version = 9;
