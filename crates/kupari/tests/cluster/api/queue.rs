@@ -165,8 +165,11 @@ async fn run_of_the_longest_texts_is_split_into_requests_and_batches() {
     let cluster = Cluster::start(4).await;
     cluster.pay("drain", 0, 1, DEPOSIT).await;
     let (long, short, value) = ("🚚".repeat(140), "🚚".repeat(35), "x".repeat(1_000));
-    let create_row =
-        |index| format!("{index},member-2,0.01,{long},{long},{index},{short},{short},{value}\n");
+    // Rows with one shipment, leg and amount would be duplicates.
+    let create_row = |index: usize| {
+        let leg = format!("{}{index:04}", "🚚".repeat(31));
+        format!("{index},member-2,0.01,{long},{long},{index},{short},{leg},{value}\n")
+    };
     let path = cluster.directory().join("run.csv");
     let header = "id,payee,amount,reference,memo,invoice,shipment,leg,metadata.key\n".to_owned();
     std::fs::write(&path, header + &(0..ROW_COUNT).map(create_row).collect::<String>()).unwrap();

@@ -19,7 +19,7 @@ async fn fetch_bytes(cluster: &Cluster, path: &str) -> Bytes {
     response.unwrap().error_for_status().unwrap().bytes().await.unwrap()
 }
 
-/// Runs `command` against a mock ledger that replays the real one's view and height, and answers
+/// Runs `command` against a mock ledger that replays the real one's view, height and roster, and answers
 /// each transaction with `create_answer`. Returns the error of the command.
 async fn run_against_mock(
     cluster: &Cluster,
@@ -28,6 +28,7 @@ async fn run_against_mock(
 ) -> String {
     let view = fetch_bytes(cluster, "view").await;
     let height = fetch_bytes(cluster, "height?nonce=0").await;
+    let roster = fetch_bytes(cluster, "roster").await;
     let answer = move |body: Bytes| {
         std::future::ready(create_answer(kupari_types::encoding::decode(&body).unwrap()))
     };
@@ -35,6 +36,7 @@ async fn run_against_mock(
         .route("/v1/view", get(view))
         .route("/v1/view/confirm", post(async || ()))
         .route("/v1/height", get(height))
+        .route("/v1/roster", get(roster))
         .route("/v1/transactions", post(answer));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
