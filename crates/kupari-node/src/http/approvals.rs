@@ -63,6 +63,10 @@ fn check_total(payment: &Payment, query: ActionQuery) -> Result<(), ApiError> {
     let count = payment.private.atomic_count.unwrap_or(1);
     let total = payment.private.atomic_total_minor.unwrap_or(payment.amount_minor);
     let requirement = match query.atomic_total_minor {
+        // A recovered payment has no atomic fields, and an action on a finished one changes nothing.
+        Some(_) if payment.status.is_final() && payment.private.atomic_count.is_none() => {
+            return Ok(());
+        }
         None if count > 1 && !payment.status.is_final() => "is required".to_owned(),
         Some(expected) if expected != total => format!("is {expected}"),
         _ => return Ok(()),

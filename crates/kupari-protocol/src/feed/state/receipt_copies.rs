@@ -14,19 +14,26 @@ const QUOTA_PERIOD_MS: u64 = 24 * 3_600_000;
 /// A token bucket on the Unix clock, which holds and gains `quota_bytes` per [`QUOTA_PERIOD_MS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CopyQuota {
-    /// When it is whole again.
-    full_ms: u64,
+    /// The time of the latest charge, and how long the quota then needed to become whole.
+    charged_ms: u64,
+    debt_ms: u64,
 }
 
 impl CopyQuota {
+    /// A clock that is set back refills it too, so that a charge at a wrong time does not last until then.
+    fn get_debt_ms(self, now_ms: u64) -> u64 {
+        self.debt_ms.saturating_sub(now_ms.abs_diff(self.charged_ms))
+    }
+
     /// Returns whether more than `percentage` of the quota is left at `now_ms`.
     pub fn has_share(self, now_ms: u64, percentage: u64) -> bool {
-        self.full_ms.saturating_sub(now_ms) < QUOTA_PERIOD_MS / 100 * (100 - percentage)
+        self.get_debt_ms(now_ms) < QUOTA_PERIOD_MS / 100 * (100 - percentage)
     }
 
     pub fn charge_bytes(&mut self, now_ms: u64, byte_count: usize, quota_bytes: u64) {
         let cost_ms = (byte_count as u64 * QUOTA_PERIOD_MS).div_ceil(quota_bytes.max(1));
-        self.full_ms = self.full_ms.max(now_ms).saturating_add(cost_ms);
+        *self =
+            Self { charged_ms: now_ms, debt_ms: self.get_debt_ms(now_ms).saturating_add(cost_ms) };
     }
 }
 
