@@ -5,6 +5,7 @@
 Dishonest member 3 of 4 pays each honest member one minor unit, and withholds the texts. It then replaces its node key with the
 documented offline steps, but edits one field of the request before it signs: `signing_key` becomes 32 bytes that are no point
 of the curve. Then it disconnects. Each honest process that exits is started again, as a supervisor would.
+Format version 9 must refuse the request. `invalid_key_in_the_roster_aborts_nodes` covers a key that version 8 has accepted.
 
 --honest-payments: member 3 pays nobody. Each honest member pays it one invoice instead.
 --control: the request is not edited.
@@ -30,7 +31,7 @@ def run_checked_command(cluster, *arguments):
 
 
 def replace_node_key(cluster):
-    """Submits the request, which the ledger may reject."""
+    """Submits the request, which the ledger must refuse unless it is unedited."""
     node_key_file, owner_key_file, request_file = (
         os.path.join(cluster.root_directory, name) for name in ("node.key", "owner.key", "request.json")
     )
@@ -55,14 +56,14 @@ def replace_node_key(cluster):
     result = cluster.run_command("member", "submit", *genesis_options, "--ledger-url", ledger_url, "--timeout", "20s")
     print_log("kupari member submit:", result.returncode, result.stdout.strip(), result.stderr.strip())
     require_value(result.returncode == 0 or not IS_CONTROL, "the ledger executes the valid request")
+    assert result.returncode != 0 or IS_CONTROL, "member submit accepts a signing_key that is no curve point"
     if result.returncode != 0:
         # A check in the commands alone does not stop a dishonest member.
         with open(request_file) as request:
             unsigned_request = json.load(request)["request"]
         ledger, signer = LedgerConnection(cluster), MemberSigner(cluster, DISHONEST)
-        transaction_id, transaction = signer.sign_key_replacement(cluster.get_height(), unsigned_request)
-        status, _ = ledger.post_transaction(transaction)
-        print_log("POST /v1/transactions:", status, ledger.wait_for_outcome(transaction_id))
+        _, transaction = signer.sign_key_replacement(cluster.get_height(), unsigned_request)
+        ledger.require_wrong_form(transaction)
 
 
 def restart_exited_nodes(nodes, seconds):

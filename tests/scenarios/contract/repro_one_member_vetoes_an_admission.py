@@ -2,6 +2,7 @@
 
 The issuer confirms an application. Dishonest member 3 of 4 then replaces its node key, and edits the request so that it names the
 applicant's public endorsement key and proof of possession, which every member can read. The three honest members approve the application.
+Format version 9 must refuse that request for its form. The contract's rule tests cover the comparison of keys in version 8.
 
 --control: the request is not edited.
 """
@@ -61,7 +62,7 @@ def find_member_record(value):
 
 
 def replace_node_key(cluster, applicant):
-    """Submits the dishonest member's request, which the ledger may reject."""
+    """Submits the dishonest member's request, which has no signature of the new endorsement key."""
     path = os.path.join(cluster.root_directory, "request.json")
     options = ["--config", cluster.members[DISHONEST][0].config_file, "--output", path]
     options += [
@@ -78,9 +79,8 @@ def replace_node_key(cluster, applicant):
             {name: applicant[name] for name in ("endorsement_key", "proof_of_possession")}
         )
     ledger, signer = LedgerConnection(cluster), MemberSigner(cluster, DISHONEST)
-    transaction_id, transaction = signer.sign_key_replacement(cluster.get_height(), request)
-    status, _ = ledger.post_transaction(transaction)
-    print_log("the replacement:", status, ledger.wait_for_outcome(transaction_id))
+    _, transaction = signer.sign_key_replacement(cluster.get_height(), request)
+    ledger.require_wrong_form(transaction)
 
 
 def reproduce_fault():

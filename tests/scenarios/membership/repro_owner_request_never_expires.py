@@ -30,7 +30,8 @@ def reproduce_bug():
             firm.owner_key_file,
             "--yes",
         )
-        print_log("sign:", result.returncode, result.stdout.strip())
+        print_log("sign:", result.returncode, result.stdout.strip(), result.stderr.strip())
+        assert result.returncode == 0 or "expir" in result.stderr, f"member sign fails for another reason: {result.stderr}"
         if str(expiry_height) in result.stdout:
             return None
         time.sleep(9)

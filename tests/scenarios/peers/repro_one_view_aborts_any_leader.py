@@ -1,7 +1,7 @@
 """No message of one member may abort another member's node.
 
 Dishonest member 3 of 4 sends each honest member one unrequested, unsigned `CutReply` of about 500 bytes. Its ledger view
-has one light account, and claims 2^32 - 1 of them. It repeats that twice per second for 3 s. Each honest process that
+has one light account, and claims 2^32 - 1 of them. It repeats that twice per second for 20 s. Each honest process that
 exits is started again, as a supervisor would.
 
 --control: the view claims one light account.
@@ -10,7 +10,7 @@ exits is started again, as a supervisor would.
 from peer_messages import *
 from support.prelude import IS_CONTROL, print_log, run_reproduction, submit_saved_payment
 
-MEMBER_COUNT, ROUND_COUNT = 4, 6
+MEMBER_COUNT, ROUND_COUNT = 4, 40
 
 
 def reproduce_fault():

@@ -1,6 +1,6 @@
 """No peer may exhaust a node's disk.
 
-Dishonest member 3 of 4 repeats this round 5 times. It has member 0 lock a batch of 8,192 payments to member 0, and sends
+Dishonest member 3 of 4 repeats this round 30 times. It has member 0 lock a batch of 8,192 payments to member 0, and sends
 it 13 MB of random bytes as that batch's remittances. Members 1 and 2 endorse a skip at the same index, which is no
 fraud. It then gives member 0 the certified skip as the entry of a `CutReply`. No payment of the batch is ever saved.
 The script measures the history files of each node of member 0, and the dishonest member's outflow and bond.
@@ -18,7 +18,7 @@ from peer_messages import *
 from support.prelude import IS_CONTROL, SetupError, print_log, run_reproduction, submit_saved_payment, wait_until
 
 MEMBER_COUNT, DISHONEST, VICTIM, OTHERS = 4, 3, 0, [1, 2]
-PAYMENT_COUNT, ROUND_COUNT, MAX_HISTORY_BYTES = 8_192, 5, 50_000_000
+PAYMENT_COUNT, ROUND_COUNT, MAX_HISTORY_BYTES = 8_192, 30, 50_000_000
 REMITTANCE_BYTES = 1_000 if IS_CONTROL else 13_000_000
 
 

@@ -13,7 +13,7 @@ import time
 
 from record_cluster import Cluster, require_value, run_reproduction, wait_until
 
-ROUND_COUNT = 8
+ROUND_COUNT, OBSERVATION_SECONDS = 8, 30
 
 
 def find_leader(nodes):
@@ -39,13 +39,21 @@ def repeat_after_rollback(cluster, is_control):
     for node in nodes:
         node.start()
 
-    def get_answer():
-        """Returns the response, unless it only says that the member is starting."""
-        response = nodes[0].call_api("POST", "/v1/payments" if is_control else path, body)
-        is_starting = response.status == 0 or (response.status == 503 and "forgot" not in response.body["detail"])
-        return None if is_starting else response
+    def is_answer(response):
+        """Returns whether `response` says more than that the member is starting."""
+        return response.status != 0 and (response.status != 503 or "forgot" in response.body["detail"])
 
-    return [require_value(wait_until(get_answer, 30), "the repeat is answered")]
+    def submit_repeat():
+        return nodes[0].call_api("POST", "/v1/payments" if is_control else path, body)
+
+    responses = [require_value(wait_until(lambda: it if is_answer(it := submit_repeat()) else None, 30), "the repeat is answered")]
+    # A later repeat must not get the 409 either.
+    deadline = time.monotonic() + OBSERVATION_SECONDS
+    while time.monotonic() < deadline:
+        time.sleep(0.5)
+        responses += filter(is_answer, [submit_repeat()])
+    assert all(it.status in (200, 201, 202, 409, 503) for it in responses), f"unexpected status in {responses}"
+    return responses
 
 
 def repeat_on_former_leaders(cluster, is_control):

@@ -1,12 +1,11 @@
 # fixed:
 """A member that upgrades from 8f61887e cannot catch up from members that have not, although both have version 8.
 
-It misses payments while it restarts, and must then receive and spend them. It never becomes ready. The promise also
-holds if the later program refuses the earlier data and exits. `--control` restarts the earlier program.
+It misses payments while it restarts, and must then receive and spend them. It never becomes ready.
+`--control` restarts the earlier program.
 """
 
 import os
-import pathlib
 
 import isolation  # noqa: F401
 from support.prelude import (
@@ -34,12 +33,6 @@ def reproduce_bug():
             upgraded.binary = os.path.abspath(os.environ["KUPARI_BINARY"])
         upgraded.start()
         has_caught_up = wait_until(lambda: get_saved_balance(upgraded) == DEPOSIT + PAYMENT_COUNT, 30, 0.5)
-        if (
-            not IS_CONTROL
-            and upgraded.process.poll() == 1
-            and "version" in pathlib.Path(upgraded.log_file).read_text()[-500:]
-        ):
-            return None
         require_value(upgraded.process.poll() is None, "the restarted node runs")
         payment = upgraded.submit_payment("spend-all", "member-1", DEPOSIT + PAYMENT_COUNT, wait=15)
         if not has_caught_up or payment.status != 201:

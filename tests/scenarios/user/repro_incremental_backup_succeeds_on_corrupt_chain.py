@@ -57,6 +57,7 @@ def reproduce_bug():
         print_log("backup --base:", result.returncode, (result.stdout + result.stderr).strip())
         if result.returncode != 0:
             require_value(not IS_CONTROL, "the backup of intact files succeeds")
+            assert "history is corrupt" in result.stderr, f"backup --base fails for another reason: {result.stderr}"
             return None
         if "--node" in sys.argv:
             result = network.run_command("verify", "--config", node.config_file)

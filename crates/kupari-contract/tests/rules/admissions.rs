@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_contract::AdmissionError;
+use kupari_contract::{AdmissionError, AuthenticatedTransaction, Contract, Mempool};
 use kupari_types::AccountId;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::Outcome;
@@ -129,6 +129,39 @@ fn name_and_keys_are_confirmed_and_admitted_once() {
     let confirmation = fixture.create_confirmation(&create_terms("new", &keys), &keys);
     let outcome = fixture.execute_transaction(AccountId::ISSUER, confirmation);
     assert!(matches!(outcome, Outcome::Rejected { .. }), "{outcome:?}");
+}
+
+/// Format version 8's release confirmed such applications, so a stored view can have both.
+#[test]
+fn first_of_two_open_applications_with_one_name_is_admitted_once() {
+    let mut fixture = Fixture::new(4);
+    let first_motion = fixture.confirm_application("new", 1);
+    let (membership, mut view) = (&fixture.network.membership, fixture.ledger.view().clone());
+    let terms = create_terms("new", &create_keys(2));
+    let digest = terms.compute_digest(membership);
+    let applications = &mut Arc::make_mut(&mut Arc::make_mut(&mut view).governance).applications;
+    let height = applications.values().next().unwrap().1;
+    applications.insert(digest, (terms, height));
+    let ledger_keys = fixture.network.ledger_keys.clone();
+    let mut contract = Contract::from_view(membership.clone(), ledger_keys, &view, Vec::new());
+    let mut mempool = Mempool::new(membership.clone(), view);
+    for voter in (0..3).map(AccountId) {
+        let motions = vec![first_motion, Motion::Admit(digest)];
+        let action = OwnerAction::Vote { committee_version: 0, motions };
+        let request =
+            fixture.sign_request(voter, fixture.network.keys[voter.index()].as_ref(), action);
+        let signed = fixture.sign_transaction(voter, request);
+        let transaction = AuthenticatedTransaction::new(membership, signed).unwrap();
+        mempool.admit_transaction(transaction).unwrap();
+    }
+    let block = contract.execute_block(0, mempool.select_transactions());
+    let statuses = &block.statuses;
+    assert!(
+        statuses.iter().all(|it| matches!(it.outcome, Outcome::Applied { .. })),
+        "{statuses:?}"
+    );
+    assert_eq!(contract.membership().registry.iter_firms().count(), 5);
+    assert!(block.view.governance.applications.is_empty());
 }
 
 #[test]

@@ -29,13 +29,13 @@ impl Simulation {
             KeyUse::Sign(message) => {
                 let header = self.find_signed_header(host, &message);
                 // After a loss of its disks, a payer signs a certified header again for its receipt.
-                let certified_index = self.checker.chains.cut().get_index(member);
                 let is_repeated = |earlier: &Header| {
-                    earlier.index <= certified_index
+                    self.checker.chains.is_certified(earlier)
                         && Header::get_signed_message(&self.membership, &earlier.compute_digest())
                             == message
                 };
                 if header.is_none()
+                    && !self.checker.is_intact(member)
                     && self.checker.signed_headers[member.index()].iter().any(is_repeated)
                 {
                     return Ok(());

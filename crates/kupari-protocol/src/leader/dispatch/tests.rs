@@ -171,6 +171,35 @@ impl Fixture {
         messages
     }
 
+    /// Returns messages that are invalid, but ban nobody because another roster would explain them.
+    fn create_messages_for_another_roster(&self) -> Vec<PeerMessage> {
+        let (payer, unknown) = (AccountId(200), AccountId(MEMBER_COUNT as u32 + 1));
+        let mut cut = Cut::new(&self.network.membership);
+        let mut header = self.network.create_batch(&cut, payer, &[]).header().clone();
+        header.payer = unknown;
+        let of_unknown_payer = self.network.sign_batch(header);
+        cut.add_accounts(unknown.index() + 1, &Digest::default());
+        self.network.pay(&mut cut, payer, &[]);
+        let to_unknown_payee = Arc::new(self.network.pay(&mut cut, payer, &[(unknown, 1)]));
+        let members = [unknown].into_iter().collect();
+        let group = CollectorGroup { collectors: [None; 2], members };
+        let plan = CollectorPlan { groups: vec![group], is_delegated: false };
+        let request = CutRequest {
+            indexes: vec![0; MEMBER_COUNT + 1].into(),
+            scope: CutScope::Full,
+            view_height: None,
+        };
+        vec![
+            CatchUpMessage::CutRequest(request).into(),
+            CatchUpMessage::Audit(vec![of_unknown_payer.signed().clone(); 100].into()).into(),
+            AggregationMessage::Submit(of_unknown_payer.into()).into(),
+            AggregationMessage::Submit(to_unknown_payee.clone()).into(),
+            AggregationMessage::Bundle(Bundle { batches: vec![to_unknown_payee] }.into()).into(),
+            AggregationMessage::Collectors(plan.into()).into(),
+            ChainMessage::Announce(vec![(unknown, 1)]).into(),
+        ]
+    }
+
     /// Has the flooders send `sequences` in turn for a second. Checks what that costs, and that an
     /// honest member is served meanwhile.
     fn assert_flood_is_bounded<'a>(
@@ -273,7 +302,9 @@ fn run_steps(leader: &mut Leader, duration_ms: u64) {
 #[test]
 fn flood_of_any_type_costs_bounded_work_and_displaces_no_honest_member() {
     let fixture = Fixture::new();
-    for message in fixture.create_messages() {
+    for message in
+        [fixture.create_messages(), fixture.create_messages_for_another_roster()].concat()
+    {
         fixture.assert_flood_is_bounded([message].chunks(1));
     }
     fixture.assert_flood_is_bounded(fixture.create_unusable_certificates().chunks(2));
