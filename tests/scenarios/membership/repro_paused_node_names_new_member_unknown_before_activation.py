@@ -1,4 +1,4 @@
-"""A client that follows the checklist books each amount once (A19, C9), and all nodes give the same answers (A1).
+"""A client that follows the checklist books each amount once, and all nodes give the same answers.
 
 The nodes run this release, but format version 9 is not active yet. A follower is paused while a firm joins and pays its member,
 and the ledger is stopped when it resumes. With --control, version 9 is active.

@@ -1,4 +1,4 @@
-"""If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost (A3).
+"""If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost.
 
 Node 0 is down, node 1 queues a hold, and the pair is reduced to one node. Node 0 then starts with a new disk.
 With --control, it keeps its disk.

@@ -1,4 +1,4 @@
-"""If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost (A3).
+"""If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost.
 
 Node 0 is down, node 1 queues a hold, and the pair is reduced to one node. Node 0 then starts while a proxy delays each new
 connection to the ledger by 1.5 s. With --control, the ledger answers at once.
