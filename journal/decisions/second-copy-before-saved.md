@@ -17,7 +17,7 @@ The copies are history entries. In the state, an hour of a busy payer's would be
 
 ## Where the payment waits
 
-The first version (commit 9d8fc0b1) left the state alone, and held each answer that showed an unacknowledged payment. A feed is ordered, so incoming events then waited behind the member's own. With one slow member per site, the p99 of all
+The first version, whose commit was lost, left the state alone, and held each answer that showed an unacknowledged payment. A feed is ordered, so incoming events then waited behind the member's own. With one slow member per site, the p99 of all
 others rose to 953 ms, where a test allows 350 ms. Holding answers also needed a 503 for lookups without a quorum, and a second call for each search.
 
 Now the certified batch stays in the outbox, and a record moves it to the history. Clients see it as `pending`, as if the certificate were late, and no reader needs a case for it.

@@ -1,4 +1,20 @@
 # Upgrading 300 members to format version 9
 
 **Question.** Do 300 members of 0.8.0 carry 6,000 payments/s while every node, the mirror and the ledger are upgraded and version 9 is activated, and does every balance then settle exactly?
-The scenario `operators/rolling_upgrade` has four members, and the development machine had no idle cores, so one borrowed 32-core machine ran all 750 nodes.
+The scenario `operators/rolling_upgrade` has four members, and the development machine had no idle cores, so one borrowed 32-core machine ran all nodes.
+
+**Method.** The program of 8f61887e ran `devnet up --members 300 --replicas 2 --block-interval 2s --closing-window 168h`. A release build of this version, from shortly before its last fixes, then ran
+`bench --rate 6000` four times in a row, beside `devnet upgrade` and `devnet restart` for the mirror and the ledger. This is one run. The load paused for up to 35 s between two benchmarks.
+
+| Benchmark | Meanwhile | Payments | p50 / p99, ms | Worst 10 s window's p99, ms |
+|---|---|---|---|---|
+| 480 s | Most of the first 491 nodes restart | 2,880,000 | 1,583 / 4,576 | 6,642 |
+| 240 s | Both releases run. The mirror and the ledger restarted just before it. | 1,440,000 | 406 / 759 | 897 |
+| 30 s | The same | 180,000 | 367 / 595 | 620 |
+| 300 s | The other 109 nodes restart, and version 9 is activated 41 s later | 1,800,000 | 398 / 2,093 | 3,192 |
+
+**Answer.** Yes. Every payment was saved, every benchmark settled exactly without a violation, and all 602 data directories had version 9 at the end. No log had an error, a ban or an undecodable message.
+After the last restart, every window's p99 was under 720 ms, also across the activation.
+
+**What failed.** Restarts saturate one machine, so finality missed 2 s while they lasted. The devnet restarts about one node per second, one after another, and `devnet upgrade` gave up on a node that had waited too long for its turn.
+It was run again for the rest. A first attempt with 750 nodes also saved and settled 1,800,000 payments, with a p99 of 5,091 ms, but its load ended before its restarts did.

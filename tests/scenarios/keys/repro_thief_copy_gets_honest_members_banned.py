@@ -1,11 +1,12 @@
 # fixed:
 # fixed: --kept-data
+# open: --kept-data --no-operator
 """One message from a thief of a node key keeps the firm from paying after the runbook's freeze and replacement.
 
 The thief stores a log of failed ids with a random tag at the other members. The firm freezes the key, rebuilds its
 machine and replaces the key. Its node then bans every honest member that returns that copy, and never recovers.
 --control has the thief connect without sending. --kept-data keeps the node's disk.
-The thief has overwritten the firm's failed ids, so an operator may have to reconcile before it pays.
+The thief has overwritten the firm's failed ids, so an operator may have to reconcile before it pays. --no-operator forbids that.
 """
 
 import shutil
@@ -53,6 +54,8 @@ def reproduce_bug():
             lambda: get_member_status(node).get("accepting") or get_member_status(node).get("failed_ids_lost"), 30
         )
         if get_member_status(node).get("failed_ids_lost"):
+            if "--no-operator" in sys.argv or IS_CONTROL:
+                return "the firm holds its payments, although its own disk has every failed id"
             wait_until(lambda: node.call_api("POST", "/v1/unrecovered/m0/reconcile")[0] == 202, 20)
         is_paid = firm.pay("second", "m1", 1, timeout=RECOVERY_TIMEOUT)
         if is_paid:

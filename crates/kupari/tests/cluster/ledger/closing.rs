@@ -150,6 +150,10 @@ async fn members_follow_the_ledger_after_a_seal_has_omitted_a_payment_that_they_
         .await
         .unwrap();
     cluster.pay("later", payer, payee, 5).await;
-    expect_success(cluster.run_as_member(payee, "settle").await);
+    // The command names the payer of the omitted payment if this node had applied that, and has noticed.
+    let output = cluster.run_as_member(payee, "settle").await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    let is_omission_reported = error.contains("saved payments of member-0 cannot settle");
+    assert!(output.status.success() || is_omission_reported, "{error}");
     wait_for_settled_balance(&cluster, payee, DEPOSIT + 5).await;
 }
