@@ -41,6 +41,13 @@ class Case:
         return verdict == "holds" or (verdict == "bug" and self.is_open)
 
 
+@dataclass(frozen=True)
+class Attempt:
+    verdict: Verdict
+    # The verdict line and, if the case does not accept the verdict, the end of the script's output.
+    report: list[str]
+
+
 def load_cases() -> list[Case]:
     """Reads each script's case comments. A script without one is a fixed case without arguments."""
     cases = []
@@ -67,7 +74,7 @@ def classify_result(status: int, lines: list[str]) -> Verdict:
     return "missed" if status == MISSED_PRECONDITION_STATUS and not has_traceback else "error"
 
 
-def run_case(case: Case) -> Verdict:
+def run_case(case: Case) -> Attempt:
     start = time.monotonic()
     command = ["timeout", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable, "-B", str(case.get_script())]
     command += shlex.split(case.command)[1:]
@@ -80,10 +87,10 @@ def run_case(case: Case) -> Verdict:
     if not case.accepts_verdict(verdict):
         report += [f"    {line[:400]}" for line in lines[-PRINTED_LINE_COUNT:]]
     print("\n".join(report), flush=True)
-    return verdict
+    return Attempt(verdict, report)
 
 
-def run_cases(cases: list[Case], job_count: int) -> dict[Case, Verdict]:
+def run_cases(cases: list[Case], job_count: int) -> dict[Case, Attempt]:
     with ThreadPoolExecutor(job_count) as executor:
         return dict(zip(cases, executor.map(run_case, cases)))
 
@@ -99,13 +106,20 @@ def main() -> None:
         sys.exit(f"no case matches {arguments.patterns}")
     # The longest cases are in seals/, and start first.
     cases.sort(key=lambda case: not case.command.startswith("seals/"))
-    verdicts = run_cases(cases, arguments.jobs)
+    first_attempts = run_cases(cases, arguments.jobs)
     # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
     # without the others' load. A verdict or an error is never repeated.
-    verdicts |= run_cases([case for case in cases if verdicts[case] == "missed"], 2)
-    failed = [case.command for case in cases if not case.accepts_verdict(verdicts[case])]
-    expected_count = sum(case.is_open and verdicts[case] == "bug" for case in cases)
-    print(f"{len(cases)} cases: {expected_count} expected failures, {len(failed)} failed {failed or ''}")
+    second_attempts = run_cases([case for case in cases if first_attempts[case].verdict == "missed"], 2)
+    attempts = first_attempts | second_attempts
+    failed = [case for case in cases if not case.accepts_verdict(attempts[case].verdict)]
+    # A CI system may keep only the end of the log, so the failures come last.
+    for case in second_attempts:
+        print(f"first attempt of {case.command}: {first_attempts[case].report[-1].strip()}")
+    for case in failed:
+        print("\n".join(attempts[case].report))
+    expected_count = sum(case.is_open and attempts[case].verdict == "bug" for case in cases)
+    commands = [case.command for case in failed]
+    print(f"{len(cases)} cases: {expected_count} expected failures, {len(failed)} failed {commands or ''}")
     sys.exit(bool(failed))
 
 

@@ -50,14 +50,21 @@ def reproduce_bug():
         shutil.copy(key_file, node.directory / "member.key")
         node.start()
         start_time = time.monotonic()
+
+        def get_remaining_time():
+            return start_time + RECOVERY_TIMEOUT - time.monotonic()
+
         wait_until(
-            lambda: get_member_status(node).get("accepting") or get_member_status(node).get("failed_ids_lost"), 30
+            lambda: (status := get_member_status(node)).get("accepting") or status.get("failed_ids_lost"),
+            get_remaining_time(),
         )
         if get_member_status(node).get("failed_ids_lost"):
-            if "--no-operator" in sys.argv or IS_CONTROL:
+            if IS_CONTROL:
+                return "the firm holds its payments, although the thief has not overwritten its failed ids"
+            if "--no-operator" in sys.argv:
                 return "the firm holds its payments, although its own disk has every failed id"
-            wait_until(lambda: node.call_api("POST", "/v1/unrecovered/m0/reconcile")[0] == 202, 20)
-        is_paid = firm.pay("second", "m1", 1, timeout=RECOVERY_TIMEOUT)
+            wait_until(lambda: node.call_api("POST", "/v1/unrecovered/m0/reconcile")[0] == 202, get_remaining_time())
+        is_paid = get_remaining_time() > 0 and firm.pay("second", "m1", 1, timeout=get_remaining_time())
         if is_paid:
             if not wait_until(lambda: node.cancel_payment("invoice")[0] == 404, 30):
                 return "the firm cannot replace the thief's copies, so its cancellation gets no answer"

@@ -11,24 +11,35 @@ from support.client_calls import *
 PATH = "/v1/balance/alert"
 
 
+def call_until_acknowledged(node, *call):
+    """Repeats `call` after a timeout or a retryable error, as a client does, and returns the body of its answer."""
+
+    def attempt_call():
+        response = node.call_api(*call)
+        return response.status not in (0, 429, 503) and response
+
+    response = require_value(wait_until(attempt_call, 30), f"node {node.name} answers {call}")
+    assert response.status == 200, response
+    return response.body
+
+
 def reproduce_bug():
     first_call = ("DELETE", PATH, None) if "--remove" in sys.argv else ("PUT", PATH, {"low_below_minor": "1"})
     with create_cluster(replica_count=3) as cluster:
         for round_index in range(60):
             require_value(cluster.wait_until_ready(cluster.members[0], 30), "member 0 is ready")
-            leader = require_value(cluster.find_leader(0), "member 0 has a leader")
+            leader = require_value(wait_until(lambda: cluster.find_leader(0), 30), "member 0 has a leader")
             follower = next(node for node in cluster.members[0] if node is not leader)
-            require_value(follower.call_api("GET", "/v1/balance").status == 200, "a connection to the follower is open")
+            # Opens the connection.
+            call_until_acknowledged(follower, "GET", "/v1/balance")
             if not IS_CONTROL:
                 follower.pause()
             if follower.call_api(*first_call, timeout=0.3).status != 200:
-                require_value(leader.call_api(*first_call).status == 200, "the repeated call succeeds")
-            require_value(
-                leader.call_api("PUT", PATH, {"low_below_minor": "500"}).status == 200, "the later call succeeds"
-            )
+                call_until_acknowledged(leader, *first_call)
+            call_until_acknowledged(leader, "PUT", PATH, {"low_below_minor": "500"})
             follower.resume()
             time.sleep(0.3)
-            alert = leader.call_api("GET", "/v1/balance").body["alert"]
+            alert = call_until_acknowledged(leader, "GET", "/v1/balance")["alert"]
             if (alert or {}).get("low_below_minor") != "500":
                 return f"round {round_index}: the last call set low_below_minor 500, but the alert is {alert}"
 

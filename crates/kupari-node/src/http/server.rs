@@ -1,5 +1,6 @@
 //! Connections, and the limits that keep slow or numerous clients from exhausting the node.
 
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Api;
+use super::disconnection::register_socket;
 use super::invalid_head::{RejectionFilter, encode_rejection};
 use super::slots::SlotPools;
 
@@ -56,7 +58,9 @@ pub(super) async fn accept_connections(
             }
         };
         let connection = Connection { router: router.clone(), api: api.clone() };
-        tasks.spawn(slots.assign_slot(connection.serve_tcp(stream, tls_acceptor.clone())));
+        let socket = stream.as_raw_fd();
+        let connection = connection.serve_tcp(stream, tls_acceptor.clone());
+        tasks.spawn(slots.assign_slot(register_socket(socket, connection)));
         // An evicted connection closes, and an earlier one presents its token, only when it runs.
         tokio::task::yield_now().await;
     }

@@ -1,5 +1,7 @@
 //! The HTTP API in front of a scripted core, for states that a real cluster is rarely in.
 
+#[cfg(target_os = "linux")]
+mod abandonment;
 mod failover;
 mod fixture;
 mod limits;
