@@ -11,15 +11,17 @@ use kupari_protocol::api::{
     Response, TokenPolicy,
 };
 
-use super::ApiState;
 use super::authorization::{Caller, Grant, shorten_name};
+use super::disconnection::require_open_connection;
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::payments::find_payee;
+use super::receipts::is_version_9_active;
 use super::token::{REPLICATED_PREFIX, create_secret, hash_token};
 use super::token_cache::wait_for_lease_expiry;
 use super::views::get_name;
+use super::{Api, ApiState};
 use crate::clock::{to_timestamp, to_unix_ms};
 use crate::handle::NodeHandle;
 
@@ -101,12 +103,17 @@ pub(super) async fn list_tokens(
     _: Query<NoParameters>,
 ) -> Result<Json<TokenList>, ApiError> {
     caller.require_permission(Permission::Admin)?;
+    let list = fetch_tokens(&api).await?;
+    let tokens = list.tokens.iter().map(|(token, usage)| convert_token(&api.node, token, *usage));
+    Ok(Json(TokenList { data: tokens.collect() }))
+}
+
+async fn fetch_tokens(api: &Api) -> Result<core::TokenList, ApiError> {
     let request = AccessRequest::ListTokens { known_version: None, configured_hashes: Vec::new() };
     let Response::Tokens(Some(list)) = api.call(request.into()).await? else {
         return Err(ApiError::unexpected_response());
     };
-    let tokens = list.tokens.iter().map(|(token, usage)| convert_token(&api.node, token, *usage));
-    Ok(Json(TokenList { data: tokens.collect() }))
+    Ok(list)
 }
 
 /// Revoke a token
@@ -127,17 +134,28 @@ pub(super) async fn revoke_token(
 ) -> Result<StatusCode, ApiError> {
     caller.require_permission(Permission::Admin)?;
     let configured_hash = api.tokens.find_configured_hash(&name);
-    let operation = Operation::RevokeToken { name: shorten_name(&name), configured_hash };
-    match caller.execute(&api, operation).await {
-        Err(RequestError::NotFound) => {
-            return Err(ApiError::new(
-                ErrorCode::NotFound,
-                "name",
-                format!("no token is named {name:?}"),
-            ));
+    // The token is read first, so that an attempt that its client has abandoned cannot revoke the replacement
+    // that the client has created since. If the read returns the replacement, the connection is closed.
+    loop {
+        let (short_name, list) = (shorten_name(&name), fetch_tokens(&api).await?);
+        require_open_connection()?;
+        let operation = if is_version_9_active(&api) {
+            let listed = list.tokens.iter().find(|(token, _)| token.name == short_name);
+            let expected_hash = listed.map(|(token, _)| token.hash);
+            Operation::RevokeListedToken { name: short_name, configured_hash, expected_hash }
+        } else {
+            Operation::RevokeToken { name: short_name, configured_hash }
+        };
+        match caller.execute(&api, operation).await {
+            Ok(_) => break,
+            Err(RequestError::Access(AccessError::NameInUse(_))) => {}
+            Err(RequestError::NotFound) => {
+                let detail = format!("no token is named {name:?}");
+                return Err(ApiError::new(ErrorCode::NotFound, "name", detail));
+            }
+            Err(error) => return Err(error.into()),
         }
-        result => result?,
-    };
+    }
     wait_for_lease_expiry().await;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -130,6 +130,13 @@ pub enum Operation {
     /// Changes nothing. Answered with [`Response::LimitErrors`](super::Response::LimitErrors): for each
     /// payment, the error that it would get in a submission of all of them.
     CheckLimits(Vec<PaymentRequest>),
+    /// Since format version 9: like [`Self::RevokeToken`] if the replicated token `name` has `expected_hash`, where
+    /// `None` stands for no such token. Otherwise it fails with [`AccessError::NameInUse`].
+    RevokeListedToken {
+        name: TokenName,
+        configured_hash: Option<TokenHash>,
+        expected_hash: Option<TokenHash>,
+    },
 }
 
 /// Why an [`Operation`] had no effect.
