@@ -28,6 +28,10 @@ def reproduce_bug():
         for server in other_nodes:
             server.kill()
         require_value(call_api(node, node.token, "GET", "/v1/balance").status == 200, "the new leader serves calls")
+        if not IS_CONTROL:
+            # For a moment, the node's copy of the tokens is still that of the previous leader.
+            is_uncertain = lambda: "clocks" in send_request(node, token, "GET", "/v1/balance").body.get("detail", "")
+            require_value(wait_until(is_uncertain, 30), "the node knows that the token's expiry is uncertain")
         request = (token, "POST", "/v1/payments/invoice-1/cancel")
         if IS_REVOCATION:
             request = (admin_token, "DELETE", "/v1/tokens/clerk")

@@ -365,6 +365,13 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let cache_use = match (&parts.method, parts.uri.path()) {
             (&Method::POST, "/v1/payments" | "/v1/payments/bulk" | "/v1/settlements")
             | (_, "/v1/status") => CacheUse::IfKnown,
+            // These must take effect while the expiry is uncertain, which only the leader allows.
+            (&Method::POST, path)
+                if path.starts_with("/v1/payments/") && path.ends_with("/cancel") =>
+            {
+                CacheUse::IfKnown
+            }
+            (&Method::DELETE, path) if path.starts_with("/v1/tokens/") => CacheUse::IfKnown,
             (_, "/v1/members" | "/v1/accounts" | "/v1/token") => CacheUse::WithoutLeader,
             _ => CacheUse::Never,
         };

@@ -1,8 +1,8 @@
 //! This node's copy of the member's replicated tokens.
 //!
-//! A submission may use any copy, because the leader checks its token again. Every other request needs
-//! a copy that is younger than [`LEASE`], and a revocation is answered only after that long. So a request
-//! sees every revocation that was answered before it, and a busy reader never waits for the leader.
+//! A submission, cancellation or revocation may use any copy, because the leader checks its token again. Every
+//! other request needs a copy that is younger than [`LEASE`], and a revocation is answered only after that long.
+//! So a request sees every revocation that was answered before it, and a busy reader never waits for the leader.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
