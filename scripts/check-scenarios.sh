@@ -18,9 +18,14 @@ build_release() {
   (cd "$directory" && cargo build --locked --bin kupari --target-dir target)
 }
 
+# Each build ends with a chain of crates that leaves most cores idle.
+build_release 0.1.0 &
+old_job=$!
+build_release version-8 &
+previous_job=$!
 cargo build --release --locked --bin kupari
-build_release 0.1.0
-build_release version-8
+wait "$old_job"
+wait "$previous_job"
 [[ ${1:-} != --build-only ]] || exit 0
 cargo test --workspace --locked --no-run --quiet
 exec scripts/run_scenarios.py --jobs "$((($(nproc) * 3 + 3) / 4))" "$@"

@@ -104,8 +104,8 @@ def main() -> None:
     cases = [case for case in load_cases() if any(fnmatch.fnmatch(case.command, text) for text in arguments.patterns)]
     if not cases:
         sys.exit(f"no case matches {arguments.patterns}")
-    # The longest cases are in seals/, and start first.
-    cases.sort(key=lambda case: not case.command.startswith("seals/"))
+    # The longest cases are in seals/, and start first. Those in known/ are mostly short, and fill the end.
+    cases.sort(key=lambda case: (not case.command.startswith("seals/"), case.command.startswith("known/")))
     first_attempts = run_cases(cases, arguments.jobs)
     # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
     # without the others' load. A verdict or an error is never repeated.

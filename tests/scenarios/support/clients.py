@@ -16,7 +16,7 @@ import traceback
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from support.cluster import Cluster, SetupError, format_time, require_value, wait_until
+from support.cluster import Cluster, SetupError, allocate_port, format_time, require_value, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 FAST_BLOCKS = ("--block-interval", "500ms")
@@ -86,11 +86,6 @@ def require_paused(node):
         require_value(
             "State:\tT" in Path(f"/proc/{node.process.pid}/status").read_text(), f"node {node.name} is still stopped"
         )
-
-
-def allocate_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def is_listening(port):

@@ -17,6 +17,7 @@ import time
 import urllib.parse
 
 Response = collections.namedtuple("Response", "status body raw headers start end")
+PORT_RESERVATIONS = []
 
 
 def wait_until(predicate, timeout, interval=0.05):
@@ -43,6 +44,18 @@ def require_value(value, description):
     if not value:
         raise SetupError(f"precondition failed: {description}")
     return value
+
+
+def allocate_port():
+    """Returns a port of 127.0.0.1 that the kernel assigns to no other socket while this process runs.
+
+    Its socket stays bound but never listens, so a server with SO_REUSEADDR can listen on the port.
+    """
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    PORT_RESERVATIONS.append(reservation)
+    return reservation.getsockname()[1]
 
 
 def find_example(name):

@@ -4,10 +4,10 @@ import contextlib
 import json
 import re
 import shutil
-import socket
 import subprocess
 import time
 
+from support.cluster import allocate_port
 from support.devnet import BINARY, Client
 
 
@@ -32,9 +32,7 @@ def set_config_values(source_file, output_file=None, **values):
 
 
 def allocate_address():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    return f"127.0.0.1:{allocate_port()}"
 
 
 @contextlib.contextmanager

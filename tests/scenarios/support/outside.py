@@ -12,7 +12,7 @@ import threading
 import traceback
 
 sys.dont_write_bytecode = True
-from support.cluster import Cluster, SetupError, format_time, require_value, wait_until
+from support.cluster import Cluster, SetupError, allocate_port, format_time, require_value, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 NAMESPACE_VARIABLE = "REPRO_PARENT_NAMESPACES"
@@ -112,8 +112,7 @@ class Nginx:
     """A context manager that runs nginx on loopback with default settings and the block `location`."""
 
     def __init__(self, directory, location):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        self.port = allocate_port()
         self.directory = pathlib.Path(directory, f"nginx-{self.port}")
         self.directory.mkdir()
         temporary_paths = "".join(
