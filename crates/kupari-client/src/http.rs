@@ -6,6 +6,10 @@ use std::time::Duration;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter than the node's idle timeout, so that a request never races with the node's close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A long poll sends nothing, so only a keepalive shows that a reboot has lost its connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Together they last 30 s, which is the timeout for unacknowledged data.
+const KEEPALIVE_RETRY_COUNT: u32 = 15;
 
 /// The certificate authorities that an `https` server's certificate may chain to.
 #[derive(Clone, Debug)]
@@ -48,7 +52,11 @@ pub(crate) fn is_transient_status(status: u16) -> bool {
 pub fn create_http_client(roots: &TrustRoots) -> reqwest::Result<reqwest::Client> {
     // An error means that a provider is installed already.
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = create_client_builder().zstd(true);
+    let builder = create_client_builder()
+        .zstd(true)
+        .tcp_keepalive(KEEPALIVE_INTERVAL)
+        .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
+        .tcp_keepalive_retries(KEEPALIVE_RETRY_COUNT);
     match roots {
         TrustRoots::None => builder.tls_certs_only([]),
         TrustRoots::System => builder,

@@ -1,23 +1,55 @@
 //! Failover between the nodes of one member.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+mod router;
+#[cfg(test)]
+mod tests;
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, sleep};
+
+use self::router::Router;
 use crate::api::ErrorCode;
 use crate::{NodeClient, NodeError};
 
-/// The pause after every node has failed once.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The pause after every node has failed once, and after a node has reported an overload.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The attempts that a call gets however long they take. A proxy may send each to another of three nodes.
 const MIN_ATTEMPT_COUNT: usize = 3;
 
-/// Calls a member through whichever of its nodes answers.
+/// Calls a member through its leader, or else through whichever of its nodes answers.
+///
+/// All calls in progress leave a node that has been silent for 0.8 s, once a sibling is ready. A slow
+/// call on a node that answers probes continues. Share one client between all calls to a member.
 #[derive(Debug)]
 pub struct MemberClient {
-    nodes: Vec<NodeClient>,
+    router: Arc<Router>,
+    retry_queue: Arc<RetryQueue>,
     retry_timeout: Duration,
-    /// The node that answered last. The next call starts there.
-    preferred_index: AtomicUsize,
+}
+
+/// Lets one call per [`RETRY_DELAY`] try the nodes again while all of them fail, however many wait.
+#[derive(Debug, Default)]
+struct RetryQueue {
+    turn: Mutex<()>,
+    success: Notify,
+}
+
+impl RetryQueue {
+    /// Waits for the caller's turn or for the success of another call, but at most for `timeout`.
+    async fn wait_for_turn(&self, timeout: Duration) {
+        let take_turn = async {
+            let _turn = self.turn.lock().await;
+            sleep(RETRY_DELAY).await;
+        };
+        tokio::select! {
+            () = take_turn => {}
+            () = self.success.notified() => {}
+            () = sleep(timeout) => {}
+        }
+    }
 }
 
 /// What the failed attempts of one call may have done.
@@ -46,12 +78,24 @@ impl MemberClient {
     /// If `nodes` is empty.
     pub fn new(nodes: Vec<NodeClient>, retry_timeout: Duration) -> Self {
         assert!(!nodes.is_empty(), "nodes must not be empty");
-        Self { nodes, retry_timeout, preferred_index: AtomicUsize::new(0) }
+        Self { router: Arc::new(Router::new(nodes)), retry_queue: Arc::default(), retry_timeout }
+    }
+
+    /// Returns a client with another `retry_timeout`, which shares what this one knows about the nodes.
+    #[must_use]
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { router: self.router.clone(), retry_queue: self.retry_queue.clone(), retry_timeout }
+    }
+
+    /// Makes the next calls start at the leader, if it answers within a second. Otherwise they start at
+    /// the first node, until the client has been in use for half a second and searches by itself.
+    pub async fn select_leader(&self) {
+        self.router.select_leader().await;
     }
 
     /// Returns the member's nodes.
     pub fn nodes(&self) -> &[NodeClient] {
-        &self.nodes
+        self.router.nodes()
     }
 
     /// Runs `operation` on each node in turn until it succeeds, fails with an error that is not
@@ -82,36 +126,56 @@ impl MemberClient {
         let (mut timeout, mut attempt_count) = (self.retry_timeout, 0);
         let mut reported_error: Option<NodeError> = None;
         let rank_error = |error: &NodeError| (error.is_outcome_unknown(), error.code().is_some());
+        let (router, node_count) = (&self.router, self.nodes().len());
         loop {
-            let first_index = self.preferred_index.load(Ordering::Relaxed);
-            let mut first_answer_time = None;
-            let (mut is_token_rejected, mut rate_limit_delay) = (false, None);
-            for index in (first_index..self.nodes.len()).chain(0..first_index) {
+            let first_index = router.get_preferred_index();
+            let mut untried_indexes =
+                Vec::from_iter((first_index..node_count).chain(0..first_index));
+            let (mut first_answer_time, mut rate_limit_delay) = (None, None);
+            let (mut is_token_rejected, mut is_overloaded) = (false, false);
+            let (mut has_first_node_failed, mut has_ready_sibling) = (false, false);
+            while !untried_indexes.is_empty() && !is_token_rejected {
+                // The siblings pass the call to the same leader.
+                if is_overloaded {
+                    sleep(RETRY_DELAY).await;
+                }
+                let preferred_index = router.get_preferred_index();
+                let position = untried_indexes.iter().position(|&it| it == preferred_index);
+                let index = untried_indexes.remove(position.unwrap_or(0));
                 attempt_count += 1;
-                match operation(&self.nodes[index]).await {
+                router.start_search_if_due();
+                let error = match router.run_attempt(index, operation(&self.nodes()[index])).await {
                     Err(error)
                         if error.is_retryable() || matches!(error.status(), Some(401 | 403)) =>
                     {
-                        if error.is_outcome_unknown() {
-                            earlier = EarlierAttempts::PossiblyExecuted;
-                        }
-                        if error.code().is_some() {
-                            first_answer_time.get_or_insert(start.elapsed());
-                        }
-                        let delays = [rate_limit_delay, get_rate_limit_delay(&error)];
-                        rate_limit_delay = delays.into_iter().flatten().min();
-                        is_token_rejected = !error.is_retryable();
-                        reported_error =
-                            reported_error.into_iter().chain([error]).max_by_key(rank_error);
-                        if is_token_rejected {
-                            break;
-                        }
+                        error
                     }
                     result => {
-                        self.preferred_index.store(index, Ordering::Relaxed);
+                        if has_first_node_failed {
+                            router.replace_preferred_index(first_index, index);
+                        }
+                        self.retry_queue.success.notify_waiters();
                         return (result, earlier);
                     }
+                };
+                if error.is_outcome_unknown() {
+                    earlier = EarlierAttempts::PossiblyExecuted;
                 }
+                if error.code().is_some() {
+                    first_answer_time.get_or_insert(start.elapsed());
+                }
+                // A node that is at a limit has not failed, so the other calls stay on it.
+                if error.status() != Some(429) {
+                    has_first_node_failed |= index == first_index;
+                    router.schedule_search();
+                }
+                let delays = [rate_limit_delay, get_rate_limit_delay(&error)];
+                rate_limit_delay = delays.into_iter().flatten().min();
+                is_token_rejected = !error.is_retryable();
+                is_overloaded =
+                    matches!(error.code(), Some(ErrorCode::Overloaded | ErrorCode::QueueFull));
+                has_ready_sibling = matches!(error, NodeError::Abandoned);
+                reported_error = reported_error.into_iter().chain([error]).max_by_key(rank_error);
             }
             // A node that answered within `timeout` is asked again, even if a hung one used the rest.
             let elapsed = first_answer_time.unwrap_or_else(|| start.elapsed());
@@ -119,9 +183,13 @@ impl MemberClient {
             if is_token_rejected || is_over || timeout.is_zero() {
                 return (Err(reported_error.expect("nodes is not empty")), earlier);
             }
-            let delay = rate_limit_delay.unwrap_or_default().max(RETRY_DELAY);
-            timeout = timeout.saturating_add(rate_limit_delay.map_or(Duration::ZERO, |_| delay));
-            tokio::time::sleep(delay).await;
+            if let Some(delay) = rate_limit_delay.map(|delay| delay.max(RETRY_DELAY)) {
+                timeout = timeout.saturating_add(delay);
+                sleep(delay).await;
+            } else if !has_ready_sibling {
+                let turn = self.retry_queue.wait_for_turn(timeout.saturating_sub(start.elapsed()));
+                tokio::join!(sleep(RETRY_DELAY), turn);
+            }
         }
     }
 }
@@ -130,46 +198,4 @@ fn get_rate_limit_delay(error: &NodeError) -> Option<Duration> {
     let NodeError::Api(problem) = error else { return None };
     let delay_ms = problem.retry_after_ms.filter(|_| problem.code == ErrorCode::RateLimited)?;
     Some(Duration::from_millis(delay_ms.into()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::Problem;
-
-    #[tokio::test]
-    async fn answering_nodes_get_one_more_round_after_a_hung_node() {
-        let node = NodeClient::new("http://127.0.0.1:1", "token").unwrap();
-        let timeout = Duration::from_secs(2);
-        let client = MemberClient::new(vec![node; 3], timeout);
-        let mut attempt_count = 0;
-        let result = client.call(|_| {
-            attempt_count += 1;
-            let is_hung = attempt_count == 3;
-            async move {
-                if is_hung {
-                    tokio::time::sleep(timeout).await;
-                }
-                Err::<(), _>(Problem::new(ErrorCode::NotReady, "").into())
-            }
-        });
-        assert!(result.await.is_err());
-        assert_eq!(attempt_count, 6);
-    }
-
-    #[tokio::test]
-    async fn later_error_does_not_hide_an_unknown_outcome() {
-        let node = NodeClient::new("http://127.0.0.1:1", "token").unwrap();
-        for (codes, expected) in [
-            ([ErrorCode::NotReady, ErrorCode::QueueFull], true),
-            ([ErrorCode::NotReady, ErrorCode::Unauthenticated], true),
-            ([ErrorCode::QueueFull, ErrorCode::Unauthenticated], false),
-        ] {
-            let client = MemberClient::new(vec![node.clone(); 2], Duration::ZERO);
-            let mut results =
-                codes.map(|code| Err::<(), _>(Problem::new(code, "").into())).into_iter();
-            let result = client.call(|_| std::future::ready(results.next().unwrap())).await;
-            assert_eq!(result.unwrap_err().is_outcome_unknown(), expected, "{codes:?}");
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! The client of one node.
 
 mod access;
+mod activity;
 mod download;
 mod events;
 mod reports;
@@ -11,6 +12,8 @@ use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::activity::NodeActivity;
+use self::activity::record_response_part;
 pub use self::download::StatementDownload;
 pub use self::events::EncodedEventPage;
 use crate::api::{
@@ -21,6 +24,8 @@ use crate::api::{
 use crate::{TrustRoots, create_http_client};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the whole of one export or page of events may take, while its bytes keep arriving.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
 /// Why a call to a node failed.
 #[derive(Debug, thiserror::Error)]
@@ -31,9 +36,12 @@ pub enum NodeError {
     /// No complete response arrived. The request may or may not have taken effect.
     #[error("no response from the node")]
     Transport(#[from] reqwest::Error),
-    /// The node has sent nothing of an export for this time.
+    /// The node has sent nothing of an export or a page of events for this time.
     #[error("no data from the node for {0:?}")]
     Stalled(Duration),
+    /// The node was silent while a sibling was ready. The request may or may not have taken effect.
+    #[error("no response from the node, although another node is ready")]
+    Abandoned,
     /// The response is not one that a node sends. It may come from a proxy.
     #[error("unexpected response with status {status}: {cause}")]
     InvalidResponse {
@@ -54,7 +62,9 @@ impl NodeError {
             Self::Api(Problem { status, .. }) | Self::InvalidResponse { status, .. } => {
                 Some(*status)
             }
-            Self::Transport(_) | Self::Stalled(_) | Self::InvalidArgument(_) => None,
+            Self::Transport(_) | Self::Stalled(_) | Self::Abandoned | Self::InvalidArgument(_) => {
+                None
+            }
         }
     }
 
@@ -71,7 +81,7 @@ impl NodeError {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Api(problem) => problem.retryable,
-            Self::Transport(_) | Self::Stalled(_) => true,
+            Self::Transport(_) | Self::Stalled(_) | Self::Abandoned => true,
             Self::InvalidResponse { status, .. } => crate::http::is_transient_status(*status),
             Self::InvalidArgument(_) => false,
         }
@@ -81,6 +91,7 @@ impl NodeError {
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
             Self::Transport(error) => !error.is_connect(),
+            Self::Abandoned => true,
             _ => self.status().is_some_and(|status| !(400..500).contains(&status)),
         }
     }
@@ -309,6 +320,13 @@ impl NodeClient {
         send(self.create_request(Method::GET, &["readyz"])).await.map(drop)
     }
 
+    /// Succeeds if the node is in sync and a leader answers through it. It counts toward no rate limit.
+    pub(crate) async fn probe_node(&self, timeout: Duration) -> Result<(), NodeError> {
+        let request = self.create_request(Method::GET, &["readyz"]).query(&[("scope", "node")]);
+        // The connection is reused only if the body is read.
+        JsonBody::read(send(request.timeout(timeout)).await?).await.map(drop)
+    }
+
     fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.url.clone();
         let suffix: String =
@@ -338,6 +356,14 @@ async fn send(request: RequestBuilder) -> Result<Response, NodeError> {
     }
 }
 
+/// Waits for the next part of a large response, so that a hung node does not use up the whole timeout.
+async fn limit_silence<T>(
+    timeout: Duration,
+    part: impl Future<Output = T>,
+) -> Result<T, NodeError> {
+    tokio::time::timeout(timeout, part).await.or(Err(NodeError::Stalled(timeout)))
+}
+
 struct JsonBody {
     status: u16,
     json: String,
@@ -345,9 +371,23 @@ struct JsonBody {
 
 impl JsonBody {
     async fn read(response: Response) -> Result<Self, NodeError> {
+        Self::read_with_idle_timeout(response, Duration::MAX).await
+    }
+
+    async fn read_with_idle_timeout(
+        mut response: Response,
+        idle_timeout: Duration,
+    ) -> Result<Self, NodeError> {
+        let mut chunks = Vec::new();
+        while let Some(chunk) = limit_silence(idle_timeout, response.chunk()).await?? {
+            if response.status().is_success() {
+                record_response_part();
+            }
+            chunks.push(chunk);
+        }
         let status = response.status().as_u16();
         // Checking the whole body at once spares the parser a check of each string.
-        match String::from_utf8(response.bytes().await?.into()) {
+        match String::from_utf8(chunks.concat()) {
             Ok(json) => Ok(Self { status, json }),
             Err(error) => Err(NodeError::InvalidResponse { status, cause: error.to_string() }),
         }

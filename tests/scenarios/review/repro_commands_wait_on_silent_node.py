@@ -1,5 +1,5 @@
-# open:
-# open: --vanish
+# fixed:
+# fixed: --vanish
 """`kupari pay` stays on a silent node for 16 to 17 s, although a sibling leads within a second.
 
 Without an option, the first node of KUPARI_URL is paused before a single payment. With `--vanish`, its machine

@@ -4,19 +4,14 @@ use std::time::Duration;
 
 use reqwest::Response;
 
-use super::NodeError;
+use super::{NodeError, limit_silence};
 use crate::api::StatementFormat;
 
 /// The length of the start of a line that identifies the last line in every format.
 const LINE_PREFIX_BYTES: usize = 32;
 
 /// How long an export may send nothing, before its headers too.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Waits for the next part of an export, so that a hung node does not use up the whole export's timeout.
-pub(super) async fn limit_silence<T>(part: impl Future<Output = T>) -> Result<T, NodeError> {
-    tokio::time::timeout(SILENCE_TIMEOUT, part).await.or(Err(NodeError::Stalled(SILENCE_TIMEOUT)))
-}
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The body of a statement, which arrives in chunks.
 #[derive(Debug)]
@@ -33,7 +28,7 @@ impl StatementDownload {
     /// Returns the next chunk, or `None` after the last. A truncated body is an error, even if a
     /// proxy has framed it as a complete response.
     pub async fn read_chunk(&mut self) -> Result<Option<impl AsRef<[u8]> + use<>>, NodeError> {
-        let chunk = limit_silence(self.response.chunk()).await??;
+        let chunk = limit_silence(SILENCE_TIMEOUT, self.response.chunk()).await??;
         match &chunk {
             Some(bytes) => self.trailer.scan_bytes(bytes),
             None if self.trailer.is_complete => {}

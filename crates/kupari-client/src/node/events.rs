@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use serde::de::value::MapDeserializer;
 use serde_json::value::RawValue;
 
-use super::{JsonBody, NodeClient, NodeError, send};
+use super::{DOWNLOAD_TIMEOUT, JsonBody, NodeClient, NodeError, limit_silence, send};
 use crate::api::{Event, EventData, EventPage};
 
 impl NodeClient {
@@ -66,7 +66,10 @@ impl NodeClient {
             .create_waiting_request(Method::GET, &["v1", "events"], wait)
             .query(&[("after", after)])
             .query(&[("limit", limit)]);
-        JsonBody::read(send(request).await?).await
+        // A repeat of a page that is too large for a slow link would be just as large.
+        let response = send(request.timeout(DOWNLOAD_TIMEOUT));
+        let response = limit_silence(self.timeout.saturating_add(wait), response).await??;
+        JsonBody::read_with_idle_timeout(response, self.timeout).await
     }
 }
 

@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
 
-use super::download::limit_silence;
-use super::{NodeClient, NodeError, StatementDownload, fetch_json, read_json, send};
+use super::download::SILENCE_TIMEOUT;
+use super::{
+    DOWNLOAD_TIMEOUT, NodeClient, NodeError, StatementDownload, fetch_json, limit_silence,
+    read_json, send,
+};
 use crate::api::{
     BulkRequest, DailyStatementPage, DailyStatementQuery, Date, DuplicateQuery, ExportQuery,
     NewPayment, PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, PeriodQuery, Statement,
     StatementPage, StatementQuery,
 };
 
-/// How long the whole of one export may take.
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// How long a check may take. It reads a part of the whole history's index.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -75,7 +76,8 @@ impl NodeClient {
 
     /// Returns statement `number` with all of its entries in memory.
     pub async fn get_statement(&self, number: u64) -> Result<Statement, NodeError> {
-        read_json(limit_silence(send(self.create_export_request(number))).await??).await
+        read_json(limit_silence(SILENCE_TIMEOUT, send(self.create_export_request(number))).await??)
+            .await
     }
 
     /// Starts the download of statement `number`.
@@ -94,20 +96,21 @@ impl NodeClient {
         query: &ExportQuery,
     ) -> Result<StatementDownload, NodeError> {
         let path = ["v1", "daily-statements", &date.to_string()];
-        start_download(self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT), query).await
+        start_download(self.create_request(Method::GET, &path).timeout(DOWNLOAD_TIMEOUT), query)
+            .await
     }
 
     /// Starts the download of the statements of a period, as one.
     pub async fn export_period(&self, query: &PeriodQuery) -> Result<StatementDownload, NodeError> {
         let request =
-            self.create_request(Method::GET, &["v1", "period-statement"]).timeout(EXPORT_TIMEOUT);
+            self.create_request(Method::GET, &["v1", "period-statement"]).timeout(DOWNLOAD_TIMEOUT);
         let request = request.query(&PeriodQuery { format: None, ..query.clone() });
         start_download(request, &ExportQuery { format: query.format }).await
     }
 
     fn create_export_request(&self, number: u64) -> RequestBuilder {
         let path = ["v1", "statements", &number.to_string()];
-        self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT)
+        self.create_request(Method::GET, &path).timeout(DOWNLOAD_TIMEOUT)
     }
 }
 
@@ -115,6 +118,6 @@ async fn start_download(
     request: RequestBuilder,
     query: &ExportQuery,
 ) -> Result<StatementDownload, NodeError> {
-    let response = limit_silence(send(request.query(query))).await??;
+    let response = limit_silence(SILENCE_TIMEOUT, send(request.query(query))).await??;
     Ok(StatementDownload::new(response, query.format.unwrap_or_default()))
 }

@@ -9,12 +9,12 @@ use kupari_client::api::{
     Timestamp, WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
-use kupari_client::{EarlierAttempts, MemberClient};
+use kupari_client::{EarlierAttempts, MemberClient, NodeClient};
 
 use crate::connection::ConnectionArgs;
 use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
 
-/// The longest `wait` of one request, so that a node that stops responding is noticed.
+/// The longest `wait` of one request, so that a payment that needs an approval is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
 /// How long a node may take to say whether an id is in use, which only labels the result.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -178,10 +178,14 @@ pub async fn submit_single_payment(
     let retry_advice =
         format!("repeat the command with --id {:?}, which cannot pay twice", request.id);
 
+    let is_deferred = request.hold || request.process_after > Some(Timestamp::now());
     let start = Instant::now();
     let mut first_replayed = None;
     let submission = loop {
-        let wait = options.wait.saturating_sub(start.elapsed()).min(POLL_WAIT);
+        // A node waits for a final status, which a deferred payment does not get within `wait`.
+        let max_wait =
+            if is_deferred && first_replayed.is_none() { Duration::ZERO } else { POLL_WAIT };
+        let wait = options.wait.saturating_sub(start.elapsed()).min(max_wait);
         let (result, earlier_attempts) =
             client.call_traced(|node| node.submit_payment(&request, wait)).await;
         let is_first_attempt =
@@ -237,9 +241,9 @@ pub async fn submit_single_payment(
 
 /// Returns whether a node says in time that the member has a payment `id`.
 async fn is_id_in_use(client: &MemberClient, id: &str) -> bool {
-    let nodes = client.nodes().iter().map(|node| node.clone().with_timeout(LOOKUP_TIMEOUT));
-    let client = MemberClient::new(nodes.collect(), LOOKUP_RETRY_TIMEOUT);
-    client.call(|node| node.get_payment(id)).await.is_ok()
+    let get_payment =
+        async |node: &NodeClient| node.clone().with_timeout(LOOKUP_TIMEOUT).get_payment(id).await;
+    client.with_retry_timeout(LOOKUP_RETRY_TIMEOUT).call(get_payment).await.is_ok()
 }
 
 pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<()> {

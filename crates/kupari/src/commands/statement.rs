@@ -10,7 +10,7 @@ use kupari_client::api::{
     DailyStatement, DailyStatementQuery, Date, ExportQuery, PeriodQuery, StatementFormat,
     StatementQuery, StatementSummary,
 };
-use kupari_client::{MemberClient, NodeClient, StatementDownload};
+use kupari_client::{MemberClient, StatementDownload};
 
 use crate::connection::ConnectionArgs;
 use crate::output_file::OutputFile;
@@ -80,8 +80,6 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
     let query = ExportQuery { format };
-    // This moves on from a hung node sooner than an export, whose headers may take a minute.
-    client.call(NodeClient::get_status).await?;
     let download = if let Some((from, to)) = args.from.zip(args.to) {
         let query = PeriodQuery { from, to, time_zone: args.time_zone, format };
         client.call(|node| node.export_period(&query)).await?
