@@ -13,14 +13,17 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
 use super::NodeId;
-use super::handshake::{Connection, Handshaker};
+use super::handshake::{CONNECT_TIMEOUT, Connection, Handshaker};
 use super::hello::{HandshakeError, Refusal};
-use crate::backoff::Backoff;
+use super::pacing::{DialRole, PERMIT_TIME, RetryBudget};
 
 /// The number of inbound handshakes in progress, beyond one per member.
 const SPARE_HANDSHAKE_COUNT: usize = 64;
 /// The pause after a failed `accept`, such as at the open-file limit.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time limit for the TCP handshake of a first attempt to reach another member. It ends before the kernel repeats
+/// the SYN, because that would be a retry without a permit.
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// A task that is cancelled when its handle is dropped.
 pub(super) type Task = AbortOnDropHandle<()>;
@@ -30,6 +33,7 @@ pub(super) type Task = AbortOnDropHandle<()>;
 pub(super) struct Connector {
     pub handshaker: Arc<Handshaker>,
     pub connections: mpsc::Sender<Connection>,
+    pub retry_budget: RetryBudget,
 }
 
 impl Connector {
@@ -38,9 +42,14 @@ impl Connector {
     }
 
     /// Dials `remote` from `start` on, until one attempt succeeds.
-    pub fn spawn_dialer(&self, remote: NodeId, address: Address, start: Instant) -> Task {
-        let backoff = self.handshaker.get_limits(remote).backoff;
-        Task::new(tokio::spawn(self.clone().run_dialer(remote, address, start, backoff)))
+    pub fn spawn_dialer(
+        &self,
+        remote: NodeId,
+        address: Address,
+        start: Instant,
+        role: DialRole,
+    ) -> Task {
+        Task::new(tokio::spawn(self.clone().run_dialer(remote, address, start, role)))
     }
 
     async fn run_listener(self, listener: Arc<TcpListener>) {
@@ -77,32 +86,68 @@ impl Connector {
         self,
         remote: NodeId,
         address: Address,
-        mut start: Instant,
-        mut backoff: Backoff,
+        start: Instant,
+        mut role: DialRole,
     ) {
         let member = self.handshaker.membership.get().registry.get_name(remote.member);
-        let mut has_warned = false;
-        loop {
-            sleep_until(start).await;
-            start = Instant::now();
-            let error = match Box::pin(self.handshaker.dial(remote, &address)).await {
-                Ok(connection) => return self.deliver_connection(connection).await,
-                Err(error) => error,
+        let is_sibling = matches!(role, DialRole::Sibling);
+        let mut backoff = self.handshaker.get_limits(remote).backoff;
+        let mut connect_timeout = match role {
+            DialRole::Sibling | DialRole::Passive => CONNECT_TIMEOUT,
+            DialRole::Primary(_) | DialRole::Secondary { .. } => FIRST_CONNECT_TIMEOUT,
+        };
+        let (mut has_warned, mut permit) = (false, None);
+        sleep_until(start).await;
+        role.wait_for_start().await;
+        let connection = loop {
+            let start = Instant::now();
+            let attempt = async {
+                match Box::pin(self.handshaker.dial(remote, &address, connect_timeout)).await {
+                    Ok(connection) => Err(connection),
+                    Err(error) => {
+                        if is_inactive_node(&error) {
+                            role.report_refusal();
+                        }
+                        Ok(error)
+                    }
+                }
+            };
+            let hold_permit = async {
+                if let Some(_permit) = permit.take() {
+                    sleep(PERMIT_TIME).await;
+                }
+                Ok(())
+            };
+            // A connection is the `Err`, so that it releases the permit at once.
+            let error = match tokio::try_join!(attempt, hold_permit) {
+                Ok((error, ())) => error,
+                Err(connection) => break connection,
             };
             if is_misconfiguration(&error) && !std::mem::replace(&mut has_warned, true) {
                 warn!(member, replica = remote.replica, %address, %error, "cannot connect");
             } else {
                 debug!(member, replica = remote.replica, %address, %error, "cannot connect");
             }
-            let is_sibling = remote.member == self.handshaker.local.member;
-            if !is_sibling && is_inactive_node(&error) {
+            if matches!(role, DialRole::Passive) {
+                return;
+            } else if !is_sibling && is_inactive_node(&error) {
                 backoff.skip_to_max();
             } else if is_connection_refused(&error) {
                 self.handshaker.lock_policy().stopped_siblings.insert(remote.replica);
             }
             // An overloaded node too must reach a returning sibling before a copy of it does.
             let slowdown = if is_sibling { 1 } else { self.handshaker.lock_policy().slowdown };
-            start += backoff.take_delay() * slowdown;
+            sleep_until(start + backoff.take_delay() * slowdown).await;
+            connect_timeout = CONNECT_TIMEOUT;
+            if !is_transient_refusal(&error) {
+                permit = role.acquire_permit(&self.retry_budget).await;
+            }
+        };
+        let is_leader = connection.remote_process.is_leading;
+        self.deliver_connection(connection).await;
+        if is_leader && let DialRole::Primary(refusals) = role {
+            // The link cancels the secondary dialers, which the end of this one would start.
+            refusals.closed().await;
         }
     }
 
@@ -123,17 +168,15 @@ fn is_connection_refused(error: &HandshakeError) -> bool {
     matches!(error, HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
+/// Returns whether the remote node runs, and will soon accept a link or open one.
+fn is_transient_refusal(error: &HandshakeError) -> bool {
+    use Refusal::{AlreadyDialing, RateLimited, StillConnected};
+    matches!(error, HandshakeError::Refused(AlreadyDialing | RateLimited | StillConnected))
+}
+
 /// Returns whether `error` lasts until an operator acts.
 fn is_misconfiguration(error: &HandshakeError) -> bool {
-    !matches!(
-        error,
-        HandshakeError::Io(_)
-            | HandshakeError::Refused(
-                Refusal::NotLeading
-                    | Refusal::Denied
-                    | Refusal::AlreadyDialing
-                    | Refusal::RateLimited
-                    | Refusal::StillConnected
-            )
-    )
+    !(matches!(error, HandshakeError::Io(_))
+        || is_inactive_node(error)
+        || is_transient_refusal(error))
 }

@@ -26,7 +26,7 @@ const ANNOUNCEMENT_LIMIT: RateLimit = RateLimit::new(2, 16);
 pub(super) struct EndpointState {
     /// In the order in which they opened or last announced a role.
     pub links: Vec<Link>,
-    /// Empty while there is a link that sends.
+    /// A new link that sends cancels them all.
     pub dialers: Vec<(NodeId, Task)>,
     /// The newest messages that were sent while there was no link.
     backlog: VecDeque<(Instant, Traffic, Bytes)>,
@@ -52,6 +52,10 @@ impl EndpointState {
 
     pub fn get_sending_link(&self) -> Option<&Link> {
         self.links.iter().rfind(|link| link.may_send)
+    }
+
+    pub fn has_link(&self, remote: NodeId) -> bool {
+        self.links.iter().any(|link| link.remote == remote)
     }
 
     /// Adds `link`, which becomes the sending link if it may send.

@@ -28,7 +28,7 @@ use super::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
 use super::tls::{Socket, Stream, Tls};
 
 /// The time limit for one TCP handshake.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time limit for the answer to a hello, which a hung node or a proxy may never give.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a dial takes precedence over one in the other direction. An older one may never finish.
@@ -174,6 +174,7 @@ impl Handshaker {
         &self,
         remote: NodeId,
         address: &Address,
+        connect_timeout: Duration,
     ) -> Result<TcpStream, HandshakeError> {
         let must_be_public = self.lock_policy().public_members.contains(remote.member);
         let resolved =
@@ -185,19 +186,20 @@ impl Handshaker {
             });
         let attempts =
             (resolved.map_err(HandshakeError::Unresolved)?.into_iter()).map(|address| async move {
-                self.limit_time(CONNECT_TIMEOUT, TcpStream::connect(address)).await.flatten()
+                self.limit_time(connect_timeout, TcpStream::connect(address)).await.flatten()
             });
         race_attempts(attempts).await.map_err(HandshakeError::Io)
     }
 
-    /// Connects to node `remote` at `address`.
+    /// Connects to node `remote` at `address`. `connect_timeout` limits the TCP handshake.
     pub async fn dial(
         &self,
         remote: NodeId,
         address: &Address,
+        connect_timeout: Duration,
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
-            let mut tcp_stream = self.connect_tcp(remote, address).await?;
+            let mut tcp_stream = self.connect_tcp(remote, address, connect_timeout).await?;
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
@@ -305,6 +307,9 @@ impl Handshaker {
             Err(Refusal::WrongNode)
         } else if is_sibling && hello.replica_count != self.replica_count {
             Err(Refusal::ReplicaCount)
+        } else if !is_sibling && !self.lock_policy().is_active() {
+            // A follower opens its passive links itself, at its own pace.
+            Err(Refusal::NotLeading)
         } else if self.local < remote && (is_sibling && !has_conflict || is_dialing) {
             // When two nodes dial each other at once, one TLS handshake is enough.
             Err(Refusal::AlreadyDialing)

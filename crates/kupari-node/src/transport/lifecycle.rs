@@ -4,14 +4,16 @@ use std::io;
 use std::time::Duration;
 
 use kupari_protocol::scheduler::SendScheduler;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::{debug, info};
 
 use super::endpoint::EndpointState;
 use super::handshake::Connection;
 use super::hello::Refusal;
-use super::leader_hints::LeaderHints;
+use super::leader_hints::SECONDARY_DIAL_DELAY_PER_MEMBER;
 use super::link::LinkId;
+use super::pacing::DialRole;
 use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
 
 impl Transport {
@@ -76,12 +78,14 @@ impl Transport {
             self.leader_hints.set_leader(link.remote);
         }
         if sending_id != previous_id {
+            self.leader_hints.is_unsent = true;
             self.link_events
                 .push_back(Event::Link { endpoint, is_connected: sending_id.is_some() });
         }
         if sending_id.is_none() && (previous_id.is_some() || state.links.len() < previous_count) {
             let delay = state.take_redial_delay();
-            self.restart_dialers(endpoint, |_, _| delay);
+            // The leader has probably changed, so all nodes are dialed together.
+            self.restart_dialers(endpoint, delay, Duration::ZERO);
         }
         if let Endpoint::Peer(_) = endpoint {
             self.mark_passive_links(&self.endpoints[&endpoint]);
@@ -96,7 +100,7 @@ impl Transport {
         self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
         self.ping_contested_links();
         self.measure_quorum_distance();
-        self.start_passive_dials();
+        self.start_passive_dials(now);
         self.send_leader_hints();
         if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
             self.apply_policy();
@@ -164,36 +168,16 @@ impl Transport {
             .registry
             .accounts()
             .filter(|&member| member != local.member);
+        let secondary_delay = SECONDARY_DIAL_DELAY_PER_MEMBER * self.addresses.len() as u32;
         for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
-            self.restart_dialers(endpoint, |hints, remote| match endpoint {
-                Endpoint::Peer(_) => hints.get_dial_delay(remote),
-                Endpoint::Sibling(_) => Duration::ZERO,
-            });
+            self.restart_dialers(endpoint, Duration::ZERO, secondary_delay);
         }
     }
 
-    /// Like [`Self::start_dialers`], but a follower dials other members only when their turn comes.
-    fn restart_dialers(
-        &mut self,
-        endpoint: Endpoint,
-        get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
-    ) {
-        let is_linked =
-            self.endpoints.get(&endpoint).and_then(EndpointState::get_sending_link).is_some();
-        if is_linked || !self.queue_passive_dial(endpoint) {
-            self.start_dialers(endpoint, get_delay);
-        } else if let Some(state) = self.endpoints.get_mut(&endpoint) {
-            state.dialers.clear();
-        }
-    }
-
-    /// If `endpoint` has no link that sends, dials its other admitted nodes, each after its delay.
-    pub(super) fn start_dialers(
-        &mut self,
-        endpoint: Endpoint,
-        get_delay: impl Fn(&LeaderHints, NodeId) -> Duration,
-    ) {
-        let (limits, first_start) = (endpoint.get_limits(), Instant::now());
+    /// If `endpoint` has no link that sends, dials its other admitted nodes: its presumed leader after `delay`, and
+    /// the others `secondary_delay` later. A follower dials other members only for its passive links.
+    fn restart_dialers(&mut self, endpoint: Endpoint, delay: Duration, secondary_delay: Duration) {
+        let (limits, start) = (endpoint.get_limits(), Instant::now() + delay);
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         if state.get_sending_link().is_some() {
             return;
@@ -203,18 +187,30 @@ impl Transport {
             Endpoint::Peer(member) => member,
             Endpoint::Sibling(_) => handshaker.local.member,
         };
+        let is_active = handshaker.lock_policy().is_active();
         let is_target = |remote: NodeId| match endpoint {
-            Endpoint::Peer(_) => state.links.iter().all(|link| link.remote != remote),
+            Endpoint::Peer(_) => is_active && !state.has_link(remote),
             Endpoint::Sibling(replica) => remote.replica == replica,
         };
-        state.dialers =
+        let mut targets: Vec<_> =
             std::iter::zip(0.., self.addresses.get(member.index()).into_iter().flatten())
                 .map(|(replica, address)| (NodeId { member, replica }, address))
                 .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
-                .map(|(remote, address)| {
-                    let start = first_start + get_delay(&self.leader_hints, remote);
-                    (remote, self.connector.spawn_dialer(remote, address.clone(), start))
-                })
                 .collect();
+        let leader = self.leader_hints.find_leader(member);
+        targets.sort_by_key(|(remote, _)| Some(remote.replica) != leader);
+        let (refusal_sender, refusals) = watch::channel(());
+        let mut first_role = Some(match endpoint {
+            Endpoint::Peer(_) => DialRole::Primary(refusal_sender),
+            Endpoint::Sibling(_) => DialRole::Sibling,
+        });
+        let dialers = targets.into_iter().map(|(remote, address)| {
+            let role = first_role.take().unwrap_or_else(|| DialRole::Secondary {
+                refusals: refusals.clone(),
+                start: start + secondary_delay,
+            });
+            (remote, self.connector.spawn_dialer(remote, address.clone(), start, role))
+        });
+        state.dialers = dialers.collect();
     }
 }

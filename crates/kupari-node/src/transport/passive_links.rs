@@ -3,14 +3,21 @@
 //! A handshake takes three round trips, and a new leader needs one with a quorum before it can pay. So the
 //! followers of a member that is far from a quorum make theirs in advance. Such a link carries almost
 //! nothing: it is opened slowly under load, pinged seldom, and checked when its node begins to need it.
+//!
+//! Only the follower dials such a link, and only some time after its own leader has reached that node. So it dials
+//! nobody during an outage, and its handshakes follow those of the leaders.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use kupari_types::AccountId;
 use rand::seq::SliceRandom;
+use tokio::time::Instant;
 
 use super::endpoint::EndpointState;
-use super::{Endpoint, TIMER_INTERVAL, Transport};
+use super::limits::PEER_LIMITS;
+use super::pacing::DialRole;
+use super::{Endpoint, NodeId, TIMER_INTERVAL, Transport};
 
 /// With a shorter round trip to a quorum, handshakes take little of a failover's time.
 const MIN_FAR_ROUND_TRIP_MS: u64 = 20;
@@ -19,11 +26,16 @@ const IDLE_DIAL_COUNT: usize = 12;
 const LOADED_DIAL_COUNT: usize = 1;
 /// A follower that gets this much from its siblings in one tick is under load.
 const MIN_LOADED_BYTES: usize = 16 << 10;
+/// A dial waits for one to three times this, per member. All followers learn of a new leader at once, while that is
+/// busy with its takeover.
+const DIAL_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+/// The further delay after an attempt.
+const RETRY_DELAY: Duration = Duration::from_secs(4);
 
-/// The members that a follower has yet to dial.
+/// The leaders that a follower has yet to dial.
 #[derive(Default)]
 pub(super) struct PassiveDials {
-    members: Vec<AccountId>,
+    due_times: HashMap<NodeId, Instant>,
     /// What has arrived from siblings since the previous tick.
     pub sibling_bytes: usize,
 }
@@ -69,32 +81,43 @@ impl Transport {
         });
     }
 
-    /// Queues the dial of `endpoint` and returns true, if its link would be passive.
-    pub(super) fn queue_passive_dial(&mut self, endpoint: Endpoint) -> bool {
-        let Endpoint::Peer(member) = endpoint else { return false };
-        let policy = self.connector.handshaker.lock_policy();
-        let is_passive = policy.admits_peers() && !policy.is_active();
-        if is_passive && !self.passive_dials.members.contains(&member) {
-            self.passive_dials.members.push(member);
+    /// Starts the dials of one tick, if this node keeps passive links.
+    pub(super) fn start_passive_dials(&mut self, now: Instant) {
+        let is_loaded = std::mem::take(&mut self.passive_dials.sibling_bytes) >= MIN_LOADED_BYTES;
+        let earlier_times = std::mem::take(&mut self.passive_dials.due_times);
+        let handshaker = &self.connector.handshaker;
+        let policy = handshaker.lock_policy();
+        if policy.is_active() || !policy.admits_peers() {
+            return;
         }
-        is_passive
-    }
-
-    /// Starts the queued dials of one tick.
-    pub(super) fn start_passive_dials(&mut self) {
-        let PassiveDials { members, sibling_bytes } = &mut self.passive_dials;
-        let is_loaded = std::mem::take(sibling_bytes) >= MIN_LOADED_BYTES;
-        let count = if is_loaded { LOADED_DIAL_COUNT } else { IDLE_DIAL_COUNT };
-        // A node that has become active has dialed every member.
-        if self.connector.handshaker.lock_policy().is_active() {
-            members.clear();
+        drop(policy);
+        let min_delay = DIAL_DELAY_PER_MEMBER * self.addresses.len() as u32;
+        let draw_due_time = || now + min_delay.mul_f64(rand::random_range(1.0..3.0));
+        let mut due_dials = Vec::new();
+        for remote in self.leader_hints.list_reached_leaders() {
+            let state = self.endpoints.get(&Endpoint::Peer(remote.member));
+            let addresses = self.addresses.get(remote.member.index());
+            if !state.is_some_and(|state| state.has_link(remote))
+                && handshaker.admit_node(remote).is_ok()
+                && let Some(address) = addresses.and_then(|it| it.get(usize::from(remote.replica)))
+            {
+                let due_time = earlier_times.get(&remote).copied().unwrap_or_else(draw_due_time);
+                self.passive_dials.due_times.insert(remote, due_time);
+                due_dials.extend((due_time <= now).then_some((remote, address)));
+            }
         }
-        members.shuffle(&mut rand::rng());
-        for member in members.split_off(members.len().saturating_sub(count)) {
-            let offset = TIMER_INTERVAL.mul_f64(rand::random());
-            self.start_dialers(Endpoint::Peer(member), |hints, remote| {
-                offset + hints.get_dial_delay(remote)
-            });
+        due_dials.shuffle(&mut rand::rng());
+        due_dials.truncate(if is_loaded { LOADED_DIAL_COUNT } else { IDLE_DIAL_COUNT });
+        for (remote, address) in due_dials {
+            self.passive_dials.due_times.insert(remote, draw_due_time() + RETRY_DELAY);
+            let state = (self.endpoints.entry(Endpoint::Peer(remote.member)))
+                .or_insert_with(|| EndpointState::new(&PEER_LIMITS));
+            if state.dialers.iter().all(|(_, dialer)| dialer.is_finished()) {
+                let start = now + TIMER_INTERVAL.mul_f64(rand::random());
+                let dialer =
+                    self.connector.spawn_dialer(remote, address.clone(), start, DialRole::Passive);
+                state.dialers = vec![(remote, dialer)];
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod decoders;
+mod dials;
 mod forwarding;
 mod links;
 mod refusals;

@@ -21,10 +21,11 @@ impl Fixture {
 
     /// Dials node 0.1, which is the one under test.
     pub async fn dial(&self, handshaker: &Handshaker) -> Result<Connection, HandshakeError> {
-        handshaker.dial(create_node_id(0, 1), &self.get_routes().addresses[0][1]).await
+        let address = &self.get_routes().addresses[0][1];
+        handshaker.dial(create_node_id(0, 1), address, handshake::CONNECT_TIMEOUT).await
     }
 
-    async fn connect_tcp(&self) -> TcpStream {
+    pub async fn connect_tcp(&self) -> TcpStream {
         TcpStream::connect(self.listeners[0][1].local_addr().unwrap()).await.unwrap()
     }
 
