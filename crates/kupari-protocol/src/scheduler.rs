@@ -137,6 +137,11 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         self.wake_link(link);
     }
 
+    /// Pings all links that are not passive in the next ticks, unless a recent sweep had the same cause.
+    pub fn request_sweep(&mut self, now_ms: u64) {
+        self.survey.note_failed_links(now_ms);
+    }
+
     /// Queues a message of `byte_count` bytes. The messages of one class keep their order.
     ///
     /// Large repair that equals a queued message is dropped: on a slow link, the answers to repeated

@@ -54,6 +54,10 @@ impl EndpointState {
         self.links.iter().rfind(|link| link.may_send)
     }
 
+    pub fn get_sending_link_mut(&mut self) -> Option<&mut Link> {
+        self.links.iter_mut().rfind(|link| link.may_send)
+    }
+
     pub fn has_link(&self, remote: NodeId) -> bool {
         self.links.iter().any(|link| link.remote == remote)
     }

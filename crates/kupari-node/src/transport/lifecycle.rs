@@ -12,7 +12,7 @@ use super::endpoint::EndpointState;
 use super::handshake::Connection;
 use super::hello::Refusal;
 use super::leader_hints::SECONDARY_DIAL_DELAY_PER_MEMBER;
-use super::link::LinkId;
+use super::link::{Link, LinkId};
 use super::pacing::DialRole;
 use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
 
@@ -72,6 +72,7 @@ impl Transport {
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         let get_sending_id = |state: &EndpointState| state.get_sending_link().map(|link| link.id);
         let (previous_id, previous_count) = (get_sending_id(state), state.links.len());
+        let was_stalled = state.get_sending_link().is_some_and(Link::is_stalled);
         update(state);
         let sending_id = get_sending_id(state);
         if let (Endpoint::Peer(_), Some(link)) = (endpoint, state.get_sending_link()) {
@@ -79,8 +80,10 @@ impl Transport {
         }
         if sending_id != previous_id {
             self.leader_hints.is_unsent = true;
-            self.link_events
-                .push_back(Event::Link { endpoint, is_connected: sending_id.is_some() });
+            let is_connected = state.get_sending_link().is_some_and(|link| !link.is_stalled());
+            if is_connected || !was_stalled {
+                self.link_events.push_back(Event::Link { endpoint, is_connected });
+            }
         }
         if sending_id.is_none() && (previous_id.is_some() || state.links.len() < previous_count) {
             let delay = state.take_redial_delay();
@@ -94,6 +97,7 @@ impl Transport {
 
     pub(super) fn handle_tick(&mut self) {
         let now = Instant::now();
+        self.poll_stalled_links();
         if self.overload.handle_tick(now) {
             (0..TICKS_PER_WAKEUP).for_each(|_| self.close_dead_links());
         }

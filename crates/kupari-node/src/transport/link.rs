@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,6 +21,8 @@ use super::handshake::Connection;
 use super::identity::ConnectedProcess;
 use super::limits::Limits;
 use super::reader::{Received, read_frames};
+use super::socket_times::read_socket_times;
+use super::stalls::MIN_STALLED_TIMEOUT_COUNT;
 use super::writer::{SharedScheduler, write_frames};
 
 /// The memory that a queued message occupies besides its bytes.
@@ -80,6 +82,12 @@ pub(super) struct Link {
     pub opened_at: Instant,
     /// Whether the remote node takes the messages for its endpoint: it is a sibling, or it leads.
     pub may_send: bool,
+    /// The kernel's consecutive retransmission timeouts, as of [`Link::update_timeout_count`].
+    pub timeout_count: u8,
+    /// The driver owns the descriptor, and closes it shortly before the transport drops a failed link.
+    socket: RawFd,
+    /// Whether the socket may have data that the remote machine has not acknowledged.
+    has_written: Arc<AtomicBool>,
     scheduler: SharedScheduler,
     send_capacity: Arc<Semaphore>,
     /// Cancelled when a pool needs the memory of one of the link's messages.
@@ -107,18 +115,22 @@ impl LinkGroup {
         process: Arc<ConnectedProcess>,
     ) -> (Link, impl Future<Output = ()> + Send + use<>) {
         let (_close_signal, closed) = oneshot::channel();
+        let socket = stream.get_ref().0.get_ref().as_raw_fd();
         let link = Link {
             id,
             remote,
             opened_at: Instant::now(),
             may_send: remote_process.is_leading,
+            timeout_count: 0,
+            socket,
+            has_written: Arc::default(),
             scheduler: self.scheduler.clone(),
             send_capacity: Arc::new(Semaphore::new(self.limits.max_send_queue_bytes)),
             eviction: CancellationToken::new(),
             is_receiving: Arc::default(),
             _close_signal,
         };
-        let is_receiving = link.is_receiving.clone();
+        let (is_receiving, has_written) = (link.is_receiving.clone(), link.has_written.clone());
         let (limits, scheduler) = (self.limits, self.scheduler.clone());
         let (eviction, reports) = (link.eviction.clone(), self.report_sender.clone());
         let budget = self.budget.clone().map(|budget| (budget, remote.member));
@@ -126,7 +138,6 @@ impl LinkGroup {
         let driver = async move {
             // An error means that the transport was dropped, and `closed` is then ready too.
             let report = |result| drop(reports.send(LinkReport { id, remote, result }));
-            let socket = stream.get_ref().0.get_ref().as_raw_fd();
             let (reader, writer) = tokio::io::split(stream);
             let reading =
                 read_frames(reader, limits, budget, &eviction, |received| match received {
@@ -143,7 +154,8 @@ impl LinkGroup {
                 });
             let writing = async {
                 let Err(error) =
-                    write_frames(writer, socket, limits, &scheduler, id, &wakeup).await;
+                    write_frames(writer, socket, limits, &scheduler, id, &wakeup, &has_written)
+                        .await;
                 if matches!(error.kind(), BrokenPipe | ConnectionReset) {
                     tokio::time::sleep(DRAIN_TIMEOUT).await;
                 }
@@ -171,6 +183,20 @@ impl Link {
     /// Returns whether part of a large message has arrived since the last call.
     pub fn take_is_receiving(&self) -> bool {
         self.is_receiving.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn update_timeout_count(&mut self) {
+        if self.has_written.swap(false, Ordering::Relaxed) {
+            let times = read_socket_times(self.socket);
+            let is_waiting = times.unacknowledged_count > 0;
+            self.has_written.fetch_or(is_waiting, Ordering::Relaxed);
+            self.timeout_count = if is_waiting { times.timeout_count } else { 0 };
+        }
+    }
+
+    /// Returns whether the link is [reported as disconnected](super::stalls), although it is open.
+    pub fn is_stalled(&self) -> bool {
+        self.timeout_count >= MIN_STALLED_TIMEOUT_COUNT
     }
 
     /// Tells the remote node whether this one leads.

@@ -6,13 +6,17 @@
 
 use std::os::fd::RawFd;
 
-/// Both are 0 where the kernel does not report them.
+/// All are 0 where the kernel does not report them.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SocketTimes {
     /// The time since data last arrived. Everything that has been read has waited at least this long.
     pub wait_ms: u64,
     /// The shortest recent round trip of a segment. Behind a proxy, it covers only the way to the proxy.
     pub min_round_trip_ms: u64,
+    /// The segments that the remote machine has yet to acknowledge.
+    pub unacknowledged_count: u32,
+    /// The retransmission timeouts since it last acknowledged one.
+    pub timeout_count: u8,
 }
 
 #[cfg(target_os = "linux")]
@@ -32,6 +36,8 @@ pub(super) fn read_socket_times(socket: RawFd) -> SocketTimes {
     SocketTimes {
         wait_ms: info.tcpi_last_data_recv.into(),
         min_round_trip_ms: u64::from(min_round_trip_us) / 1_000,
+        unacknowledged_count: info.tcpi_unacked,
+        timeout_count: info.tcpi_retransmits,
     }
 }
 

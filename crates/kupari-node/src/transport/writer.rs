@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -76,7 +77,7 @@ impl SharedScheduler {
             FrameHeader::Chunk { .. } => scheduler.handle_chunk(id),
             FrameHeader::Ping(token) => scheduler.handle_ping(id, token),
             FrameHeader::Ack { token, wait_ms: remote_wait_ms } => {
-                let SocketTimes { wait_ms, min_round_trip_ms } = read_socket_times(socket);
+                let SocketTimes { wait_ms, min_round_trip_ms, .. } = read_socket_times(socket);
                 let host_delay = HostDelay { wait_ms: wait_ms + remote_wait_ms, min_round_trip_ms };
                 scheduler.handle_ack(now_ms, id, token, host_delay);
             }
@@ -89,7 +90,7 @@ impl SharedScheduler {
 }
 
 /// Takes further frames only once the socket has accepted the previous ones. Frames that are ready
-/// together share a TLS record and a system call.
+/// together share a TLS record and a system call. Each write sets `has_written`.
 pub(super) async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     socket: RawFd,
@@ -97,6 +98,7 @@ pub(super) async fn write_frames(
     scheduler: &SharedScheduler,
     id: LinkId,
     wakeup: &Notify,
+    has_written: &AtomicBool,
 ) -> io::Result<Infallible> {
     let mut frames = Vec::new();
     loop {
@@ -123,6 +125,7 @@ pub(super) async fn write_frames(
         let parts = frames.iter().flat_map(|(header, frame)| [header, get_body(frame)]);
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
         timeout(SEND_TIMEOUT, write_slices(&mut writer, &mut slices)).await??;
+        has_written.store(true, Ordering::Relaxed);
         frames.clear();
     }
 }

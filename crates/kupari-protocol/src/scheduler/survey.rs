@@ -42,10 +42,16 @@ impl Trigger {
         self.forgotten_at_ms = self.forgotten_at_ms.max(now_ms) + SYMPTOM_LIFETIME_MS;
         let is_due =
             (self.forgotten_at_ms - now_ms).div_ceil(SYMPTOM_LIFETIME_MS) >= self.min_symptom_count;
-        if is_due {
+        is_due && self.try_fire(now_ms)
+    }
+
+    /// Returns whether the trigger was armed, and then disarms it.
+    fn try_fire(&mut self, now_ms: u64) -> bool {
+        let is_armed = now_ms >= self.armed_at_ms;
+        if is_armed {
             (self.forgotten_at_ms, self.armed_at_ms) = (0, now_ms + SWEEP_INTERVAL_MS);
         }
-        is_due
+        is_armed
     }
 }
 
@@ -76,6 +82,11 @@ impl<Link: Copy + Eq> Survey<Link> {
 
     pub fn note_overdue_ping(&mut self, now_ms: u64) {
         self.is_sweep_due |= self.overdue_pings.count_symptom(now_ms);
+    }
+
+    /// Notes that the caller has found several links without an answer, before their pings were overdue.
+    pub fn note_failed_links(&mut self, now_ms: u64) {
+        self.is_sweep_due |= self.overdue_pings.try_fire(now_ms);
     }
 
     pub fn note_changed_path(&mut self, now_ms: u64) {

@@ -274,6 +274,19 @@ fn idle_links_of_300_members_cost_few_pings_and_a_change_of_many_shows_in_second
 }
 
 #[test]
+fn requested_sweep_pings_every_link_within_a_second_and_is_not_repeated_at_once() {
+    let mut sender = Sender::new(vec![Some(0); 300]);
+    sender.run_for(5_000);
+    let ping_counts = [(); 2].map(|()| {
+        sender.ping_count = 0;
+        sender.scheduler.request_sweep(sender.now_ms);
+        sender.run_for(1_000 + TICK_MS / 2);
+        sender.ping_count
+    });
+    assert!(ping_counts[0] >= 300 && ping_counts[1] <= 15, "{ping_counts:?}");
+}
+
+#[test]
 fn single_dead_link_of_300_is_found_sooner_if_it_carries_a_payment() {
     let mut sender = Sender::new(vec![Some(0); 300]);
     sender.run_for(3_000);

@@ -298,3 +298,32 @@ async fn follower_that_is_far_from_a_quorum_takes_over_without_a_handshake() {
     let expected = Event::Message { from: create_peer(0), bytes: "certificate".into() };
     assert_eq!(follower.receive_event(create_peer(0)).await, expected);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn peer_whose_machine_acknowledges_nothing_is_reported_but_keeps_its_link() {
+    let (fixture, endpoint) = (Fixture::new(2), create_peer(1));
+    let mut node = fixture.start_transport(0, 1);
+    node.set_routes(Routes { addresses: vec![Vec::new(); 2], ..Routes::default() });
+    node.set_leading(true);
+    let handshaker = fixture.create_handshaker(create_node_id(1, 0), 1);
+    let stream = fixture.dial(&handshaker).await.unwrap().stream;
+    assert_eq!(node.receive_event().await, Event::Link { endpoint, is_connected: true });
+    // The transport gets no further tick, so no ping times out.
+    let wait_for_event = async |node: &mut Transport| {
+        while node.link_events.is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            node.poll_stalled_links();
+        }
+        node.link_events.pop_front().unwrap()
+    };
+    let socket = socket2::SockRef::from(stream.get_ref().0.get_ref());
+    let drop_packet = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket.attach_filter(&[drop_packet]).unwrap();
+    node.send_message(endpoint, Traffic::ORDERED, "bundle".into());
+    let event = timeout(TIMEOUT, wait_for_event(&mut node)).await.unwrap();
+    assert_eq!(event, Event::Link { endpoint, is_connected: false });
+    socket.detach_filter().unwrap();
+    let event = timeout(TIMEOUT, wait_for_event(&mut node)).await.unwrap();
+    assert_eq!(event, Event::Link { endpoint, is_connected: true });
+}
