@@ -38,7 +38,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.instance }} has a much worse disk or link than its sibling.
+          summary: Node {{ $labels.instance }} has a much worse disk, processor or link than its sibling.
       - alert: KupariDuplicateNode
         expr: kupari_duplicate_nodes > 0
         labels: {severity: critical}

@@ -23,6 +23,7 @@ type StageLabels = [(&'static str, &'static str); 1];
 #[derive(Clone)]
 pub(crate) struct CoreMetrics {
     sync_duration: Histogram,
+    scheduling_delay: Histogram,
     finality: Histogram,
     stage_durations: Family<StageLabels, Histogram, fn() -> Histogram>,
     refused_payments: Counter,
@@ -39,6 +40,7 @@ impl CoreMetrics {
     pub fn new() -> Self {
         Self {
             sync_duration: Histogram::new(exponential_buckets(1.0 / 2_048.0, 2.0, 14)),
+            scheduling_delay: Histogram::new(exponential_buckets(1.0 / 4_096.0, 2.0, 10)),
             finality: Histogram::new(exponential_buckets(1.0 / 64.0, 2.0, 12)),
             stage_durations: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(1.0 / 512.0, 2.0, 12))
@@ -59,6 +61,10 @@ impl CoreMetrics {
 
     pub fn record_sync(&self, duration: Duration) {
         self.sync_duration.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_scheduling_delay(&self, delay_us: u32) {
+        self.scheduling_delay.observe(f64::from(delay_us) / 1e6);
     }
 
     /// Records the outgoing payments that finish in `entry`. All times are the leader's.
@@ -110,6 +116,11 @@ impl CoreMetrics {
             "disk_sync_duration_seconds",
             "Time to write and sync one commit of the log",
             self.sync_duration.clone(),
+        );
+        registry.register(
+            "scheduling_delay_seconds",
+            "Mean lateness of a timer in each second, because the process did not run",
+            self.scheduling_delay.clone(),
         );
         registry.register(
             "stage_duration_seconds",

@@ -43,6 +43,8 @@ pub struct Timeouts {
     pub exclusion_ms: u64,
     /// A write that takes less is never slow, whatever the siblings' writes take.
     pub slow_write_ms: u64,
+    /// One write that takes this long makes a pair's disk slow, if the sibling completes later ones.
+    pub stuck_write_ms: u64,
     /// How long a node must be worse than a sibling to count as impaired. It is also the least
     /// time between two handovers.
     pub impairment_ms: u64,
@@ -62,6 +64,7 @@ impl Default for Timeouts {
             idle_claim_ms: 5_000,
             exclusion_ms: 60_000,
             slow_write_ms: 250,
+            stuck_write_ms: 750,
             impairment_ms: 1_500,
             first_uplink_ms: 20_000,
             disk_stall_ms: 10_000,

@@ -36,6 +36,6 @@ pub use config::{Config, Timeouts};
 pub use entry::{Entry, Payload, Snapshot};
 pub use kupari_types::{Position, Term};
 pub use message::{Install, Message};
-pub use replica::{Exclusion, Impairment, Output, Replica, Status};
+pub use replica::{CpuReport, CpuSample, Exclusion, Impairment, Output, Replica, Status};
 pub use stored_log::{StoredLog, Write};
 pub use witness::{WitnessQuorum, WitnessRequest};

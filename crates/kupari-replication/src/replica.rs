@@ -20,6 +20,7 @@ mod progress;
 mod register;
 mod rollback;
 mod siblings;
+mod starvation;
 mod status;
 mod takeover;
 
@@ -46,6 +47,8 @@ use self::node_count::NodeCount;
 use self::overload::Overload;
 use self::register::Register;
 use self::rollback::LogOrigin;
+use self::starvation::{CpuHistory, Starvation};
+pub use self::starvation::{CpuReport, CpuSample};
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
@@ -118,6 +121,7 @@ struct Sibling {
     has_different_replicas: bool,
     pre_vote: Option<PreVote>,
     comparison: Comparison,
+    cpu_history: CpuHistory,
     relayed_request: Option<WitnessRequest>,
     ledger_relay: LedgerRelay,
 }
@@ -160,6 +164,7 @@ pub struct Replica {
     exclusion: Option<Exclusion>,
     health: Health,
     overload: Overload,
+    starvation: Starvation,
     /// The leader of this term resigned in favor of this node, which wins a tie of logs that end in it.
     inherited_term: Option<Term>,
     /// The first entry of the latest term that this process led, until it follows another.
@@ -207,6 +212,7 @@ impl Replica {
             exclusion: None,
             health: Health::default(),
             overload: Overload::new(config.timeouts.clone()),
+            starvation: Starvation::default(),
             inherited_term: None,
             own_term_begin: None,
             siblings: siblings.map(|&replica| (replica, Sibling::default())).collect(),
@@ -241,6 +247,7 @@ impl Replica {
         self.forget_silent_siblings();
         self.advance_probe();
         self.advance_follower();
+        self.confirm_stuck_write();
         self.advance_takeover(is_broadcast_due);
         self.advance_election(is_broadcast_due);
         self.advance_leader(is_broadcast_due);
@@ -355,6 +362,9 @@ impl Replica {
     fn update_clocks(&mut self, now: Time) {
         let gap_ms = self.clock.update(now);
         self.overload.record_gap(gap_ms, self.clock.get_ms(), &mut self.config.timeouts);
+        if self.overload.is_late(gap_ms) {
+            self.starvation.record_late_step(gap_ms);
+        }
         self.disk_clock.update(now);
     }
 

@@ -10,15 +10,20 @@ const INTERVAL_COUNT: usize = 2;
 
 /// The cumulative times of all cores, in clock ticks.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct CpuTimes {
-    idle: u64,
+pub(super) struct CpuTimes {
+    pub idle: u64,
     /// It includes the time that a hypervisor has stolen.
     total: u64,
 }
 
-/// Parses the first line of `/proc/stat`: user, nice, system, idle, iowait, irq, softirq and steal.
+/// Parses the first line of `/proc/stat`.
 fn parse_cpu_times(line: &str) -> Option<CpuTimes> {
-    let fields = line.strip_prefix("cpu ")?.split_whitespace().take(8);
+    parse_cpu_fields(line.strip_prefix("cpu ")?)
+}
+
+/// Parses the times in a line of `/proc/stat`: user, nice, system, idle, iowait, irq, softirq and steal.
+pub(super) fn parse_cpu_fields(fields: &str) -> Option<CpuTimes> {
+    let fields = fields.split_whitespace().take(8);
     let ticks: Vec<u64> = fields.map(|field| field.parse().ok()).collect::<Option<_>>()?;
     Some(CpuTimes { idle: ticks.get(3..5)?.iter().sum(), total: ticks.iter().sum() })
 }

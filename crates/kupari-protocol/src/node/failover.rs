@@ -1,7 +1,7 @@
 //! Connects replication to the witnesses and to the measurement of the uplink.
 
-use kupari_replication::Status;
-use kupari_types::ledger::ReplicaId;
+use kupari_replication::{CpuSample, Status};
+use kupari_types::ledger::{INITIAL_FORMAT_VERSION, ReplicaId};
 use kupari_types::{AccountId, SignedHeader};
 
 use super::{Node, Result};
@@ -10,7 +10,7 @@ use crate::history::HistoryStore;
 use crate::message::{FailoverMessage, NodeMessage, WitnessMessage};
 use crate::state::HistorySink;
 use crate::watcher::SettlementStall;
-use crate::{Effect, PeerMessage, WitnessTable};
+use crate::{Effect, PeerMessage, SiblingMessage, WitnessTable};
 
 /// A pair stops waiting for the ledger once it has missed this many blocks.
 const LEDGER_STALL_BLOCK_COUNT: u64 = 3;
@@ -36,6 +36,16 @@ impl<H: HistoryStore> Node<H> {
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_peer_link(member, is_connected);
+        }
+    }
+
+    pub(super) fn handle_cpu_sample(&mut self, sample: CpuSample) {
+        let report = self.replica.handle_cpu_sample(self.now, sample);
+        if self.get_active_version() > INITIAL_FORMAT_VERSION {
+            for to in self.list_siblings() {
+                let message = SiblingMessage::CpuReport(report);
+                self.effects.push_back(Effect::SendSibling { to, message });
+            }
         }
     }
 

@@ -163,9 +163,11 @@ impl Replica {
                 let has_work = self.log.get_committed_index() < self.log.get_last_index()
                     || self.confirmed_round < self.requested_round;
                 let has_failed = !self.has_live_partner();
+                let is_slow =
+                    sibling.comparison.is_sibling_slow() || self.is_sibling_stalling(sibling);
                 !matches!(leadership.sharing, Sharing::Unshared)
                     && (sibling.boot_id != leadership.partner_boot_id
-                        || sibling.comparison.is_sibling_slow() && !self.needs_uplink_of(sibling)
+                        || is_slow && !self.needs_uplink_of(sibling)
                         || has_failed && (has_work || is_urgent(leadership.voter_heard_ms)))
             }
             _ if self.awaits_durable_log() => false,

@@ -30,6 +30,8 @@ pub(crate) struct Fitness {
 /// A respect in which a node is worse than a sibling, from the least to the most serious.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Impairment {
+    /// It gets far less CPU time, or its process keeps stalling.
+    Starved,
     /// It lacks a ledger block that the sibling has read.
     StaleLedger,
     /// Its writes take several times as long.
@@ -43,6 +45,7 @@ pub enum Impairment {
 impl fmt::Display for Impairment {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
+            Self::Starved => "gets far less CPU time than a sibling",
             Self::StaleLedger => "does not get the ledger blocks that a sibling gets",
             Self::SlowDisk => {
                 "has a slow disk, whose writes take several times as long as a sibling's"
@@ -62,6 +65,7 @@ struct Deficits {
     is_slow: bool,
     /// Since when the measurements have contradicted `is_slow`.
     contradicted_since_ms: Option<u64>,
+    is_starved: bool,
     is_ledger_stale: bool,
     /// A height that only the other node has read, and since when.
     missing_block: Option<(u64, u64)>,
@@ -91,8 +95,19 @@ impl Deficits {
             .is_some_and(|(_, since_ms)| now_ms - since_ms >= timeouts.impairment_ms);
     }
 
+    /// Counts a write of `delay_ms` as proof of a slow disk, if the latest measurements suggest one.
+    fn confirm_slow_disk(&mut self, delay_ms: u64, timeouts: &Timeouts) {
+        if !self.is_slow
+            && self.contradicted_since_ms.is_some()
+            && delay_ms >= timeouts.stuck_write_ms
+        {
+            (self.is_slow, self.contradicted_since_ms) = (true, None);
+        }
+    }
+
     fn iter_impairments(&self) -> impl Iterator<Item = Impairment> + use<> {
         let flags = [
+            (self.is_starved, Impairment::Starved),
             (self.is_ledger_stale, Impairment::StaleLedger),
             (self.is_slow, Impairment::SlowDisk),
             (self.lacks_uplink_since_ms.is_some(), Impairment::NoUplink),
@@ -115,6 +130,21 @@ impl Comparison {
         self.own.update(own, sibling, timeouts, now_ms);
         self.sibling.update(sibling, own, timeouts, now_ms);
         self.sibling_fitness = sibling;
+    }
+
+    /// Records whether each node gets far less CPU time than the other.
+    pub fn set_starvation(&mut self, is_own_starved: bool, is_sibling_starved: bool) {
+        (self.own.is_starved, self.sibling.is_starved) = (is_own_starved, is_sibling_starved);
+    }
+
+    /// Notes that the sibling's disk has completed several writes that follow this node's pending one.
+    pub fn confirm_own_slow_disk(&mut self, own: Fitness, timeouts: &Timeouts) {
+        self.own.confirm_slow_disk(own.write_delay_ms, timeouts);
+    }
+
+    /// Notes that this node's disk has completed several writes that follow the sibling's pending one.
+    pub fn confirm_sibling_slow_disk(&mut self, timeouts: &Timeouts) {
+        self.sibling.confirm_slow_disk(self.sibling_fitness.write_delay_ms, timeouts);
     }
 
     /// Drops every measurement, except that a slow sibling stays slow if `keeps_slow_disk`.

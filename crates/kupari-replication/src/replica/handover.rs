@@ -6,8 +6,12 @@
 use kupari_types::ledger::ReplicaId;
 
 use super::fitness::{Fitness, Impairment};
+use super::join::Sharing;
 use super::{Output, Replica, Role, Sibling};
 use crate::message::Body;
+
+/// A disk that is this many entries ahead of the sibling's has not merely won a race with a common stall.
+const MIN_DISK_LEAD_ENTRIES: u64 = 3;
 
 /// The inputs of this node's [`Fitness`], and the timers of its probes.
 #[derive(Debug, Default)]
@@ -88,6 +92,25 @@ impl Replica {
         impairment == Some(Impairment::NoUplink) && !self.health.is_connecting
     }
 
+    /// A pair commits nothing while either disk is stuck, so its leader does not wait for
+    /// [`Timeouts::impairment_ms`](crate::Timeouts::impairment_ms) if the other disk clearly works.
+    pub(super) fn confirm_stuck_write(&mut self) {
+        let (fitness, own_index) = (self.get_fitness(), self.log.get_durable_index());
+        if self.is_pair()
+            && let Role::Leader(leadership) = &self.role
+            && let Some((replica, progress)) = leadership.followers.first_key_value()
+            && let Some(Sibling { comparison, .. }) = self.siblings.get_mut(replica)
+        {
+            if progress.durable_index >= own_index + MIN_DISK_LEAD_ENTRIES {
+                comparison.confirm_own_slow_disk(fitness, &self.config.timeouts);
+            } else if own_index >= progress.durable_index + MIN_DISK_LEAD_ENTRIES
+                && matches!(leadership.sharing, Sharing::Shared)
+            {
+                comparison.confirm_sibling_slow_disk(&self.config.timeouts);
+            }
+        }
+    }
+
     pub(super) fn advance_handover(&mut self) {
         if let Some(successor) = self.find_caretaker_successor() {
             return self.hand_over(successor, Impairment::PartialHistory);
@@ -112,6 +135,9 @@ impl Replica {
     fn hand_over(&mut self, successor: ReplicaId, impairment: Impairment) {
         self.outputs.push_back(Output::Handover { successor, impairment });
         self.health.is_uplink_lost = impairment == Impairment::NoUplink;
+        if impairment == Impairment::Starved {
+            self.starvation.start_cooldown(self.clock.get_ms());
+        }
         for replica in self.siblings.keys().copied().collect::<Vec<_>>() {
             self.send(replica, Body::Handover { successor });
         }

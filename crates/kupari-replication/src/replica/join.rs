@@ -77,8 +77,8 @@ impl Replica {
 
     fn start_join(&mut self, follower: ReplicaId) {
         let sibling = &self.siblings[&follower];
-        let is_fit = self.is_reachable(sibling)
-            && (!sibling.comparison.may_sibling_be_slow() || self.needs_uplink_of(sibling));
+        let is_slow = sibling.comparison.may_sibling_be_slow() || self.is_on_probation(sibling);
+        let is_fit = self.is_reachable(sibling) && (!is_slow || self.needs_uplink_of(sibling));
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.followers.get_mut(&follower) else { return };
         let (durable_index, last_index) = (progress.durable_index, self.log.get_last_index());

@@ -1,7 +1,8 @@
 //! Lengthens the failure timeouts while this node or its siblings keep running late.
 //!
 //! A change of leader costs a handshake with every member and, for a pair, a write at every witness.
-//! On overloaded machines that work delays more heartbeats, which would cause more changes.
+//! On overloaded machines that work delays more heartbeats, which would cause more changes. The stalls
+//! of one sibling do not count while the other nodes have none, because a change of leader ends their effect.
 
 use crate::Timeouts;
 
@@ -11,6 +12,10 @@ const FREE_DELAY_COUNT: u32 = 1;
 const MAX_DELAY_COUNT: u32 = 6;
 /// One delay is forgotten after this long without another.
 const DECAY_MS: u64 = 10_000;
+
+fn is_gap_late(gap_ms: u64, timeouts: &Timeouts) -> bool {
+    5 * gap_ms > 3 * timeouts.election_ms
+}
 
 #[derive(Debug)]
 pub(super) struct Overload {
@@ -24,9 +29,14 @@ impl Overload {
         Self { base, delay_count: 0, changed_ms: 0 }
     }
 
+    /// Returns whether `gap_ms` is late by the timeouts of a node without overload.
+    pub fn is_late(&self, gap_ms: u64) -> bool {
+        is_gap_late(gap_ms, &self.base)
+    }
+
     /// Takes the `gap_ms` between two steps, or two heartbeats of a running sibling, and updates `timeouts`.
     pub fn record_gap(&mut self, gap_ms: u64, now_ms: u64, timeouts: &mut Timeouts) {
-        if 5 * gap_ms > 3 * timeouts.election_ms {
+        if is_gap_late(gap_ms, timeouts) {
             self.delay_count = (self.delay_count + 1).min(MAX_DELAY_COUNT);
         } else if now_ms - self.changed_ms >= DECAY_MS {
             self.delay_count = self.delay_count.saturating_sub(1);

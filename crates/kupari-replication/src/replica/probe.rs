@@ -22,11 +22,7 @@ impl Replica {
         self.update_clocks(now);
         if self.find_late_sibling() == Some(replica) && self.siblings[&replica].is_late {
             self.handle_link(now, replica, false);
-            // Other members' payments were arriving, so work waits even without a client's call.
-            self.takeover.has_demand |=
-                (self.follower.received_entries_ms).is_some_and(|time_ms| {
-                    !self.clock.has_elapsed(time_ms, self.config.timeouts.election_ms)
-                });
+            self.infer_demand(self.clock.get_ms());
         }
     }
 

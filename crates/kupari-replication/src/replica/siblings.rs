@@ -4,6 +4,7 @@ use kupari_types::Time;
 use kupari_types::ledger::ReplicaId;
 
 use super::fitness::Comparison;
+use super::starvation::CpuHistory;
 use super::{Output, Replica, Role, Sibling};
 use crate::Message;
 use crate::message::{Body, NodeState};
@@ -19,6 +20,7 @@ impl Replica {
         let Message { sender, recipient_boot_id, replicas, record, fitness, body, .. } = message;
         let (own_fitness, now_ms) = (self.get_fitness(), self.clock.get_ms());
         self.end_silence(from, sender.boot_id);
+        let is_delay_explained = self.is_only_stalled_node(from);
         let Some(sibling) = self.siblings.get_mut(&from) else { return };
         sibling.has_different_replicas = replicas != self.config.replicas;
         if sibling.has_different_replicas {
@@ -27,7 +29,11 @@ impl Replica {
         // Two followers exchange nothing, so the gap before a first pre-vote means nothing.
         let is_periodic =
             sibling.pre_vote.is_some() || matches!(body, Body::Append(_) | Body::Ack(_));
-        if is_periodic && sibling.boot_id == Some(sender.boot_id) && !sibling.is_link_closed {
+        if is_periodic
+            && !is_delay_explained
+            && sibling.boot_id == Some(sender.boot_id)
+            && !sibling.is_link_closed
+        {
             self.overload.record_gap(now_ms - sibling.heard_ms, now_ms, &mut self.config.timeouts);
         }
         (sibling.heard_ms, sibling.last_message_ms) = (now_ms, now_ms);
@@ -41,7 +47,8 @@ impl Replica {
             sibling.pre_vote = None;
         }
         if is_new_boot {
-            sibling.comparison = Comparison::default();
+            (sibling.comparison, sibling.cpu_history) =
+                (Comparison::default(), CpuHistory::default());
         }
         sibling.comparison.update(own_fitness, fitness, &self.config.timeouts, now_ms);
         sibling.relayed_request = message.relayed_request;

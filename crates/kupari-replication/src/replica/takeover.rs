@@ -100,6 +100,13 @@ impl Replica {
         self.takeover.has_demand |= self.get_leader().is_none();
     }
 
+    /// If the leader sent entries shortly before it failed at `failed_ms`, other members' payments were
+    /// arriving. So work waits even without a client's call.
+    pub(super) fn infer_demand(&mut self, failed_ms: u64) {
+        self.takeover.has_demand |= (self.follower.received_entries_ms)
+            .is_some_and(|time_ms| failed_ms < time_ms + self.config.timeouts.election_ms);
+    }
+
     pub(super) fn record_claim_quorum(&mut self, quorum: &WitnessQuorum) {
         let Some(claim) = &mut self.takeover.claim else { return };
         if quorum.promised <= claim.call.request.get_ballot() {
@@ -193,6 +200,7 @@ impl Replica {
                 if let Some(record) = self.advance_store(call) {
                     let term = self.create_term(record.ballot);
                     let sharing = if self.is_pair() { Sharing::Unshared } else { Sharing::Shared };
+                    self.siblings.values_mut().for_each(|it| it.cpu_history.count_exclusion());
                     self.become_leader(term, record.kind, &Votes::new(), sharing);
                 }
             }

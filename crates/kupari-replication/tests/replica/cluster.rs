@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kupari_replication::{
-    Config, Install, Message, Output, Payload, Position, Replica, StoredLog, Timeouts,
+    Config, CpuReport, Install, Message, Output, Payload, Position, Replica, StoredLog, Timeouts,
 };
 use kupari_types::Time;
 use kupari_types::ledger::WriterRecord;
@@ -17,6 +17,8 @@ use crate::witnesses::Witnesses;
 
 pub const STEP_MS: u64 = 5;
 pub const PROBE_TIMEOUT_MS: u64 = 200;
+/// The number of delays in one CPU sample.
+const TIMER_WAKEUP_COUNT: u32 = 20;
 pub const BLOCK_MS: u64 = 2_000;
 /// Five entries of this size exceed the tail that a leader keeps in memory.
 pub const LARGE_ENTRY_BYTES: usize = 300_000;
@@ -25,6 +27,7 @@ static ENTRY_DATA: [u8; LARGE_ENTRY_BYTES] = [0; LARGE_ENTRY_BYTES];
 #[derive(Clone, Debug)]
 pub enum Packet {
     Message(Box<Message>),
+    CpuReport(CpuReport),
     SnapshotRequest,
     /// The end of a probe that the sender's machine has not answered.
     ProbeTimeout,
@@ -285,6 +288,7 @@ impl Cluster {
         }
         for node in self.iter_running().collect::<Vec<_>>() {
             self.read_ledger(node);
+            self.sample_cpu(node);
             self.complete_writes(node);
             self.advance_process(node);
             self.call_witnesses(node);
@@ -324,6 +328,7 @@ impl Cluster {
                     && format!("{message:?}").contains("body: RecoveryVote }");
                 process.replica.handle_message(now, from as u8, *message);
             }
+            Packet::CpuReport(report) => process.replica.handle_cpu_report(now, from as u8, report),
             Packet::ProbeTimeout => process.replica.handle_unanswered_probe(now, from as u8),
             Packet::SnapshotRequest => {
                 if let Some(install) =
@@ -364,6 +369,25 @@ impl Cluster {
             process.ledger_height = Some(self.ledger.height);
             process.replica.handle_ledger_block(now, self.ledger.height, self.ledger.record);
             process.has_input = true;
+        }
+    }
+
+    fn sample_cpu(&mut self, node: usize) {
+        let now = self.get_time(node);
+        let Node { process: Some(process), cpu_sample, .. } = &mut self.nodes[node] else { return };
+        let gap_ms = self.now_ms - std::mem::replace(&mut process.stepped_ms, self.now_ms);
+        process.max_pause_ms = process.max_pause_ms.max(gap_ms.saturating_sub(STEP_MS));
+        let Some(mut sample) = cpu_sample.filter(|_| self.now_ms >= process.sampled_ms + 1_000)
+        else {
+            return;
+        };
+        let pause_ms = std::mem::take(&mut process.max_pause_ms) as u32;
+        sample.max_delay_ms += pause_ms;
+        sample.mean_delay_us += 1_000 * pause_ms / TIMER_WAKEUP_COUNT;
+        (process.sampled_ms, process.has_input) = (self.now_ms, true);
+        let report = process.replica.handle_cpu_sample(now, sample);
+        for sibling in (0..self.nodes.len()).filter(|&other| other != node) {
+            self.send_packet(node, sibling, Packet::CpuReport(report));
         }
     }
 

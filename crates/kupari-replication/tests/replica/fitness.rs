@@ -26,7 +26,7 @@ pub fn run_load(cluster: &mut Cluster, duration_ms: u64) {
 }
 
 #[track_caller]
-fn assert_commits_quickly(cluster: &mut Cluster, leader: usize) {
+pub fn assert_commits_quickly(cluster: &mut Cluster, leader: usize) {
     assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [leader]);
     let position = cluster.append(leader, 1);
     cluster.wait_until(50, |cluster| cluster.checker.is_committed(position));
@@ -140,6 +140,37 @@ fn one_slow_write_changes_nothing() {
     cluster.nodes[1].extra_write_ms = 0;
     cluster.run_for(20_000);
     assert_eq!(cluster.checker.term_count, 1);
+}
+
+#[test]
+fn pair_stops_waiting_for_a_stuck_disk_within_a_second() {
+    for stuck_node in [0, 1] {
+        let mut cluster = Cluster::start(2);
+        run_load(&mut cluster, 2_000);
+        cluster.nodes[stuck_node].is_disk_stalled = true;
+        let position = cluster.append(0, 1);
+        run_load(&mut cluster, 1_000);
+        assert!(cluster.checker.is_committed(position), "stuck_node: {stuck_node}");
+        assert_commits_quickly(&mut cluster, 1 - stuck_node);
+    }
+}
+
+#[test]
+fn common_disk_stall_that_one_write_escapes_changes_nothing() {
+    for (first_node, is_loaded) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = Cluster::start(2);
+        run_load(&mut cluster, 2_000);
+        cluster.nodes[first_node].is_disk_stalled = true;
+        cluster.append(0, 1);
+        cluster.run_for(50);
+        cluster.nodes[1 - first_node].is_disk_stalled = true;
+        if is_loaded {
+            run_load(&mut cluster, 3_000)
+        } else {
+            cluster.run_for(3_000)
+        }
+        assert_eq!(cluster.checker.term_count, 1);
+    }
 }
 
 #[test]

@@ -13,5 +13,6 @@ mod random_faults;
 mod rollback;
 mod single;
 mod snapshots;
+mod starvation;
 mod three_nodes;
 mod witnesses;

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kupari_replication::{Config, Position, Replica, StoredLog, Term, WitnessRequest, Write};
+use kupari_replication::{
+    Config, CpuSample, Position, Replica, StoredLog, Term, WitnessRequest, Write,
+};
 use kupari_types::Time;
 
 use crate::checker::Checker;
@@ -18,6 +20,8 @@ pub struct Node {
     pub is_uplink_cut: bool,
     pub extra_write_ms: u64,
     pub clock_offset_ms: u64,
+    /// What the node measures in a second without a pause, if it measures anything.
+    pub cpu_sample: Option<CpuSample>,
 }
 
 pub struct Process {
@@ -36,6 +40,10 @@ pub struct Process {
     pub has_recovery_vote: bool,
     pub has_input: bool,
     pub leadership: Option<Leadership>,
+    /// The times of its latest CPU sample and step, and its longest pause since that sample.
+    pub sampled_ms: u64,
+    pub stepped_ms: u64,
+    pub max_pause_ms: u64,
 }
 
 /// What the checker has seen of a process's current term as leader.
@@ -62,6 +70,9 @@ impl Process {
             has_recovery_vote: false,
             has_input: true,
             leadership: None,
+            sampled_ms: now.monotonic_ms,
+            stepped_ms: now.monotonic_ms,
+            max_pause_ms: 0,
         }
     }
 

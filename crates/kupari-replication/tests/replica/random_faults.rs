@@ -14,7 +14,7 @@ use crate::witnesses::Availability;
 const FAULT_PHASE_MS: u64 = 130_000;
 
 #[derive(Clone, Copy, PartialEq)]
-enum DiskFaults {
+pub enum DiskFaults {
     /// Node 0 alone gets old or empty disks.
     OneNode,
     AnyNode,
@@ -65,7 +65,11 @@ pub fn generate_load(cluster: &mut Cluster) {
     }
 }
 
-fn inject_fault(cluster: &mut Cluster, disk_faults: DiskFaults, backups: &mut [Vec<StoredLog>]) {
+pub fn inject_fault(
+    cluster: &mut Cluster,
+    disk_faults: DiskFaults,
+    backups: &mut [Vec<StoredLog>],
+) {
     let node_count = cluster.nodes.len();
     let (node, other) =
         (cluster.rng.random_range(0..node_count), cluster.rng.random_range(0..node_count));
@@ -121,7 +125,7 @@ fn inject_fault(cluster: &mut Cluster, disk_faults: DiskFaults, backups: &mut [V
     }
 }
 
-fn heal_faults(cluster: &mut Cluster) {
+pub fn heal_faults(cluster: &mut Cluster) {
     cluster.cut_links.clear();
     cluster.held_links.clear();
     cluster.ledger.is_down = false;

@@ -1,0 +1,14 @@
+# A pair waited over 2 s when one disk turned slow
+
+**Found by** a model that tested failures under load.
+
+**Symptom.** Each sync of a pair's leader took 2 s. The firm's p99 around the fault was 2.6 s.
+
+**Cause.** A disk counted as slow only after a write of 250 ms and 1.5 s more, however bad it was. A handover and a claim followed.
+
+**Fix.** One write of 750 ms is enough if the other node's writes are quick, and it has three later entries on its disk. Without that lead, a stall of a shared disk that begins between
+the two nodes' syncs would look the same. A trio commits without the slow disk, so its rule is unchanged.
+
+**Result.** 1.4 s in one run of seven members.
+
+**Tests.** `pair_stops_waiting_for_a_stuck_disk_within_a_second` and `common_disk_stall_that_one_write_escapes_changes_nothing`.

@@ -1,0 +1,39 @@
+# Moving work off a starved node
+
+## The problem
+
+On 100 two-core machines, one host lost 60% of its time to steal, and kept its three leaders. They waited 1,248 ms per second for a core, against 274 on the median machine, and one of their payees had a p50 of 6 s.
+`Fitness` had no measure of CPU time. The [rules](../../internals/replication.md#lack-of-cpu-time) add one.
+
+## What to measure
+
+| Measure | Verdict |
+|---|---|
+| The protocol thread's late steps, or its wait in `schedstat` | A leader has five times a follower's work, so each handover would reverse the comparison. Rejected on paper. |
+| The lateness of a thread that only sleeps | It sees stalls, steal and quotas on any system. But Linux 7.3 woke it after 0.6 ms on a core with 4 busy loops, and after 4 ms with 12. Kept, but not alone. |
+| The idle time of the node's cores, plus its own CPU time | The sum does not change when the node starts to lead, so a leader that saturates its machine by itself stays. Chosen as the second measure. |
+
+The limit of 0.3 cores comes from the per-second samples of that run. A leader used 0.15 cores. Six machines had at most 0.15 idle cores for three samples in a row, and 13 had at most 0.25.
+At any moment, 70% of the machines had had half an idle core for five samples.
+
+## A wrong guess
+
+The first version compared only the two delays, because a sleeping thread's delay should not depend on its node's role. With 18 nodes and bursts of up to 100 busy loops on one core, it made 21 changes of leader in a minute, against none before.
+Probably the scheduler's groups cause that: each node had its own session, and a leader's group has used its share. The better node must now have idle cores, or short delays in absolute terms.
+The same run then had no handover, and one pair's leader excluded its follower once, at 100 busy loops per core.
+
+## Results
+
+Seven members ran in three sites 80 ms apart on one machine, at 400 payments/s. Each figure is one run, for a trio and a pair.
+
+| Fault of both leaders | p99 before, ms | In the first 6 s | In the last 12 s |
+|---|---|---|---|
+| They share a core with 40 busy loops | 2,622 to 5,431 throughout | 2,848; 3,329 | 300 to 445 |
+| They are stopped for 400 of every 800 ms | 644 to 788 throughout | 951; 894 | 347 to 434 |
+
+These runs had the first version. The handover takes 3 to 6 s, so a sudden starvation still exceeds 2 s meanwhile.
+
+## Costs
+
+Each node has a thread that wakes 21 times a second, reads `/proc/stat` once a second, and sends one message per second to each sibling. Each handover costs its firm a catch-up.
+A pair whose follower keeps stalling is on one disk for as long as that lasts, and for up to 32 s more. If every machine of a firm lacks idle time, only repeated stalls move its leader.
