@@ -83,7 +83,9 @@ A departure is slow because of its seal. Before a node observes a block that end
 In run B, the two blocks that ended a seal took 5.9 s and 6.5 s to reach 740 nodes, and the ten other blocks that started an epoch took about 1 s. Meanwhile the members were in different epochs, and after the first of these blocks
 76 leaders handed over to a sibling that had the block. We found this in the logs and the code, and have not profiled the ledger. The simulator has no stored cut, so it did not show the spike.
 
-| Option, none of them built | Expected effect |
+The [next decision](heads-after-a-seal.md) removed that download. These were the options at the time:
+
+| Option | Expected effect |
 |---|---|
 | The ledger signs and encodes the cut once per block | Saves its CPU, but not its bandwidth |
 | Leaders download before followers | The leaders' delay falls by up to 60% |

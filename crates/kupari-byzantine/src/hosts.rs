@@ -50,6 +50,9 @@ pub enum Command {
         /// Skip the settlement and the check of the ledger's balances.
         #[arg(long)]
         no_settle: bool,
+        /// Save everything that the clients sent and saw, as JSON Lines.
+        #[arg(long, value_name = "FILE")]
+        history: Option<PathBuf>,
         /// Print the result as JSON.
         #[arg(long)]
         json: bool,
@@ -74,16 +77,19 @@ pub async fn run_command(command: Command) -> Result<()> {
             let behaviors = assign_scenario(&devnet, ranking, count, scenario, seed);
             start_processes(devnet, &Plan::new(behaviors, seed, start_ms, duration)).await
         }
-        Command::Bench { directory, rate, workers, no_settle, json } => {
+        Command::Bench { directory, rate, workers, no_settle, history: history_file, json } => {
             let (devnet, plan) = open_plan(&directory)?;
             let options = BenchOptions::new(rate, plan.load_duration);
             let options = BenchOptions { workers, should_settle: !no_settle, ..options };
             devnet.wait_until_ready(&devnet.list_nodes(), READY_TIMEOUT).await?;
             wait_for_load_start(&plan).await;
-            let (report, _) = run_bench(&devnet, &options).await?;
+            let (report, history) = run_bench(&devnet, &options).await?;
             match json {
                 true => println!("{}", serde_json::to_string(&report)?),
                 false => print!("{report}"),
+            }
+            if let Some(path) = history_file {
+                history.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
             }
             check_report(&report, false)
         }

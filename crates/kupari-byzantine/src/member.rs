@@ -18,6 +18,7 @@ use kupari_node::clock::Clock;
 use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
+use kupari_protocol::watcher::RestoreBase;
 use kupari_protocol::{Effect, Input, Node, NodeOptions};
 use kupari_sim::{Behavior, RelayBypass, is_censored};
 use kupari_types::encoding::decode;
@@ -59,6 +60,12 @@ pub async fn run_member(config_file: &Path) -> Result<()> {
         tokio::select! {
             event = member.links.transport.receive_event() => member.handle_event(event)?,
             Some(input) = member.ledger.inputs.recv() => member.handle_input(|| input.clone())?,
+            Some(reply) = member.ledger.restore_base_requests.recv() => {
+                // A silent member follows no block after a seal.
+                if let Some(core) = member.cores.first() {
+                    drop(reply.send(RestoreBase::new(core.node.get_committed_state())));
+                }
+            }
             _ = log_timer.tick() => {
                 let (path, log) = (config_file.with_file_name(ATTACK_LOG_FILE), member.links.log.clone());
                 tokio::task::spawn_blocking(move || write_json(&path, &log));

@@ -20,8 +20,8 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -218,6 +218,7 @@ async fn get_accounts(State(server): ServerState) -> impl IntoResponse {
 
 async fn get_view(
     State(server): ServerState,
+    request_headers: HeaderMap,
     query: Result<Query<PollQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let query = query?;
@@ -230,7 +231,9 @@ async fn get_view(
         .wait_for(|latest| query.after.is_none_or(|height| latest.view.height > height));
     let headers = [(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")];
     Ok(match timeout_at(query.get_deadline(), next).await {
-        Ok(Ok(latest)) => (headers, latest.encode_view()).into_response(),
+        Ok(Ok(latest)) => {
+            (headers, latest.encode_view().create_response(&request_headers)).into_response()
+        }
         _ => StatusCode::NO_CONTENT.into_response(),
     })
 }

@@ -9,6 +9,7 @@ mod producer;
 mod restore;
 mod rollback;
 mod settlements;
+mod shared_body;
 mod storage;
 
 use std::convert::Infallible;

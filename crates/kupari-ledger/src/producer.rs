@@ -27,6 +27,7 @@ use crate::clock::{BlockClock, Reading};
 use crate::mirror::MirroredStore;
 use crate::rollback::RollbackDetector;
 use crate::settlements::{SettlementReader, encode_settlement_files};
+use crate::shared_body::SharedBody;
 use crate::storage::{
     DataDirectory, decode_contract, encode_state, encode_transfer_files, open_storage,
 };
@@ -38,19 +39,29 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Nearly all nodes have one of the latest few blocks, or none.
 const MAX_ENCODED_UPDATE_COUNT: usize = 8;
+/// What follows the view in an answer without heads: the tag of `None`, and no extension.
+const NO_HEADS: [u8; 1] = [0];
 
 /// The block whose view a node has, if it gets only the changes since.
 type ViewBase = Option<BlockId>;
+
+/// The encoding of an [`UpdateAnswer`](kupari_types::ledger::UpdateAnswer).
+pub(crate) enum EncodedUpdate {
+    /// The view, and the rest.
+    Parts([Bytes; 2]),
+    /// A changed view without heads, which every node fetches.
+    Shared(Arc<SharedBody>),
+}
 
 /// The latest durable state, signed and encoded once for all readers.
 pub(crate) struct Publication {
     pub(crate) view: Arc<LedgerView>,
     /// Filled on first use, because it has every light account.
-    encoded_view: OnceLock<Bytes>,
+    encoded_view: OnceLock<SharedBody>,
     /// Filled on first use, and shared by the publications with one roster.
     encoded_roster: Arc<OnceLock<Bytes>>,
-    /// The views in the latest answers to an [`UpdateQuery`], oldest first.
-    encoded_updates: Mutex<VecDeque<(ViewBase, Bytes)>>,
+    /// The latest answers to an [`UpdateQuery`] without `head_indexes`, oldest first.
+    encoded_updates: Mutex<VecDeque<(ViewBase, Arc<SharedBody>)>>,
     pub(crate) accounts_json: Bytes,
     pub(crate) deposits: DepositIndex,
     pub(crate) incoming: IncomingIndex,
@@ -99,41 +110,48 @@ impl Publication {
         }))
     }
 
-    pub(crate) fn encode_view(&self) -> Bytes {
-        self.encoded_view.get_or_init(|| encode(&self.signed_view).into()).clone()
+    pub(crate) fn encode_view(&self) -> &SharedBody {
+        self.encoded_view.get_or_init(|| SharedBody::new(encode(&self.signed_view)))
     }
 
     pub(crate) fn encode_roster(&self) -> Bytes {
         self.encoded_roster.get_or_init(|| encode(&self.view.governance.roster).into()).clone()
     }
 
-    /// Encodes a [`SignedView`] once for all nodes. With 20,000 changed accounts it has megabytes.
-    fn encode_update_view(&self, base: ViewBase) -> Bytes {
+    /// Encodes a [`SignedView`] and [`NO_HEADS`] once for all nodes. With 20,000 changed accounts it has megabytes.
+    fn encode_update_view(&self, base: ViewBase) -> Arc<SharedBody> {
         let mut cache = self.encoded_updates.lock().expect("no holder of the cache panics");
-        if let Some((_, bytes)) = cache.iter().find(|(cached_base, _)| *cached_base == base) {
-            return bytes.clone();
+        if let Some((_, body)) = cache.iter().find(|(cached_base, _)| *cached_base == base) {
+            return body.clone();
         }
-        let bytes = Bytes::from(encode(&match base {
+        let mut bytes = encode(&match base {
             Some(block) => SignedView::create_changed(&self.signed_view, block),
             None => SignedView::Whole(self.signed_view.clone()),
-        }));
+        });
+        bytes.extend(NO_HEADS);
         if cache.len() == MAX_ENCODED_UPDATE_COUNT {
             cache.pop_front();
         }
-        cache.push_back((base, bytes.clone()));
-        bytes
+        let body = Arc::new(SharedBody::new(bytes));
+        cache.push_back((base, body.clone()));
+        body
     }
 
-    /// Returns the encoding of the [`UpdateAnswer`](kupari_types::ledger::UpdateAnswer) to `query`, in two parts.
-    pub(crate) fn encode_update(&self, shared: &Shared, query: &UpdateQuery) -> [Bytes; 2] {
+    /// Returns the answer to `query`.
+    pub(crate) fn encode_update(&self, shared: &Shared, query: &UpdateQuery) -> EncodedUpdate {
         let is_unchanged = query.has_view
             && query.after.height >= self.unchanged_height
             && self.view.contains_block(query.after);
-        let view = match is_unchanged {
-            true => encode(&SignedView::create_unchanged(&self.signed_view)).into(),
-            false => self.encode_update_view(
+        let view = if is_unchanged {
+            encode(&SignedView::create_unchanged(&self.signed_view)).into()
+        } else {
+            let body = self.encode_update_view(
                 (query.has_view && self.view.light.count() > 0).then_some(query.after),
-            ),
+            );
+            if query.head_indexes.is_none() {
+                return EncodedUpdate::Shared(body);
+            }
+            body.bytes.slice(..body.bytes.len() - NO_HEADS.len())
         };
         let mut sealed_rows = Vec::new();
         let heads = query.head_indexes.as_ref().map(|head_indexes| {
@@ -144,7 +162,7 @@ impl Publication {
         });
         let mut suffix = encode(&heads);
         encode_extension(&sealed_rows, &mut suffix).expect("writing to a Vec cannot fail");
-        [view, suffix.into()]
+        EncodedUpdate::Parts([view, suffix.into()])
     }
 }
 

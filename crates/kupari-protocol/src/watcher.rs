@@ -7,6 +7,7 @@
 mod differences;
 mod ledger_heads;
 mod lock_schedule;
+mod restore_base;
 mod stall;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use kupari_types::{AccountId, CutEntry, HeadIndexes, Membership, Parameters, Tim
 use self::differences::{Differences, Outflows};
 pub use self::ledger_heads::{LedgerHeads, MissingHeads};
 use self::lock_schedule::LockSubmission;
+pub use self::restore_base::RestoreBase;
 pub use self::stall::{LedgerLinkEvent, SettlementStall};
 pub(crate) use self::transactions::create_whole_checkpoints;
 pub use self::transactions::{

@@ -124,7 +124,7 @@ impl Connection {
 
 fn create_pool(membership: &Membership) -> reqwest::Result<reqwest::Client> {
     let tls_config = create_tls_config(membership.config.genesis().ledger_key);
-    create_client_builder().tls_backend_preconfigured(tls_config).build()
+    create_client_builder().zstd(true).tls_backend_preconfigured(tls_config).build()
 }
 
 /// Returns the `https` URL with the same port, if `url` would leave this machine without TLS.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use kupari_types::encoding::decode;
@@ -21,6 +21,7 @@ use super::problem::ApiError;
 use super::upload::Upload;
 use super::{BINARY, ServerState};
 use crate::clock::Reading;
+use crate::producer::EncodedUpdate;
 
 /// Above the size of a view of the largest committee and 200,000 light accounts.
 pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
@@ -33,6 +34,7 @@ const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_
 pub(super) async fn get_update(
     State(server): ServerState,
     Extension(reader): Extension<Reader>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let shared = &server.shared;
@@ -70,7 +72,10 @@ pub(super) async fn get_update(
     if !wait.is_zero() && timeout(wait, next).await.is_err() {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let parts = shared.get_publication().encode_update(shared, &query);
+    let parts = match shared.get_publication().encode_update(shared, &query) {
+        EncodedUpdate::Parts(parts) => parts,
+        EncodedUpdate::Shared(body) => return Ok(body.create_response(&headers)),
+    };
     let body = match parts[0].len() > MAX_COPIED_VIEW_BYTES {
         true => Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>))),
         false => parts.concat().into(),

@@ -5,7 +5,8 @@
 //! for a block that only its member has acted on, whose signature is in the replicated state.
 //!
 //! A restore from a view needs a settled head of every payer. After a seal the member's cut may lack
-//! one, so the node stores the accepted cut before the first view that shows the end of that seal.
+//! one, so the node stores the accepted heads that [`RestoreBase`] selects before the first view that
+//! shows the end of that seal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +14,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use kupari_client::{LedgerClient, LedgerError};
 use kupari_protocol::Input;
-use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
+use kupari_protocol::watcher::{LedgerLinkEvent, RestoreBase, SettlementStall};
 use kupari_types::ledger::api::Problem;
 use kupari_types::ledger::{
     BlockId, HeadCollector, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer,
     UpdateQuery,
 };
-use kupari_types::{HeadIndexes, Membership};
-use tokio::sync::{mpsc, watch};
+use kupari_types::{CertifiedRows, CutEntry, HeadIndexes, Membership};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tracing::{debug, info, warn};
 
@@ -46,6 +47,7 @@ pub(super) struct Follower {
     /// The view of `cut`, or genesis.
     cut_view: LedgerView,
     observed_views: watch::Receiver<Option<ObservedView>>,
+    restore_base_requests: mpsc::Sender<oneshot::Sender<RestoreBase>>,
 }
 
 impl Follower {
@@ -53,6 +55,7 @@ impl Follower {
         client: LedgerClient,
         setup: &Setup,
         observed_views: watch::Receiver<Option<ObservedView>>,
+        restore_base_requests: mpsc::Sender<oneshot::Sender<RestoreBase>>,
     ) -> Self {
         let (store, membership) = (ViewStore::new(setup), setup.membership.clone());
         let (view, signature) = match store.read_view() {
@@ -73,6 +76,7 @@ impl Follower {
             cut: cut.map(Arc::new),
             cut_view,
             observed_views,
+            restore_base_requests,
         }
     }
 
@@ -200,34 +204,60 @@ impl Follower {
         self.client.fetch_update(&query).await
     }
 
-    /// Stores the accepted cut of `view` or a later block, if a restore from `view` could need it.
-    async fn store_cut(&mut self, view: &LedgerView) -> Result<()> {
+    /// Stores the accepted heads of `view` or a later block, if a restore from `view` could need them. Returns those
+    /// of `view` itself with their rows, which the core would ask for next.
+    async fn store_cut(
+        &mut self,
+        view: &LedgerView,
+    ) -> Result<(Vec<CutEntry>, Vec<CertifiedRows>)> {
         let is_current = self.cut_view.contains_block(view.get_block_id())
             || view.contains_block(self.cut_view.get_block_id())
                 && view.count_ended_seals() == self.cut_view.count_ended_seals();
         if is_current {
-            return Ok(());
+            return Ok(Default::default());
         }
-        let indexes =
-            HeadIndexes::from_view(view, |payer, index| if payer.is_light() { index } else { 0 });
-        let answer = self.fetch_answer(0, Some(indexes)).await?;
-        let cut = answer.and_then(|UpdateAnswer { view, heads, .. }| {
-            Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
-        });
-        let cut = cut.ok_or(LedgerError::InvalidSignature)?;
-        let (cut_view, _) =
-            cut.clone().verify(&self.membership).ok_or(LedgerError::InvalidSignature)?;
-        ensure!(
-            cut_view.contains_block(view.get_block_id()),
-            "the accepted cut of block {} does not follow block {}",
-            cut_view.height,
-            view.height
-        );
+        let (sender, receiver) = oneshot::channel();
+        drop(self.restore_base_requests.send(sender).await);
+        let base = receiver.await.context("the core has stopped")?;
+        let (membership, stored) = (&self.membership, &self.stored.view);
+        let mut earlier = view.clone();
+        let (cut, cut_view, entries, sealed_rows) = loop {
+            let query = UpdateQuery {
+                after: earlier.get_block_id(),
+                has_view: true,
+                wait_ms: 0,
+                head_indexes: Some(base.list_head_indexes(membership, stored, &earlier)),
+                time_ms: read_unix_time_ms(),
+            };
+            let verify_answer = |answer: UpdateAnswer| {
+                let cut =
+                    SignedCut { view: answer.view.expand(Some(&earlier))?, heads: answer.heads? };
+                let (cut_view, entries) = cut.clone().verify(membership)?;
+                Some((cut, cut_view, entries, answer.sealed_rows))
+            };
+            let answer = self.client.fetch_update(&query).await?.and_then(verify_answer);
+            let (cut, cut_view, entries, sealed_rows) =
+                answer.ok_or(LedgerError::InvalidSignature)?;
+            ensure!(
+                cut_view.contains_block(earlier.get_block_id()),
+                "the accepted cut of block {} does not follow block {}",
+                cut_view.height,
+                earlier.height
+            );
+            // A later block may need the whole cut.
+            if base.is_usable(membership, stored, &cut_view)
+                || !base.is_usable(membership, stored, &earlier)
+            {
+                break (cut, cut_view, entries, sealed_rows);
+            }
+            earlier = cut_view;
+        };
         let store = self.store.clone();
         let result = spawn_blocking(move || store.write_cut(&cut).map(|()| cut)).await?;
         let cut = result.context("cannot store the accepted cut in data_directory")?;
+        let is_same_block = cut_view.height == view.height;
         (self.cut, self.cut_view) = (Some(cut.into()), cut_view);
-        Ok(())
+        Ok(if is_same_block { (entries, sealed_rows) } else { Default::default() })
     }
 
     async fn present_view(&self, observed: &ObservedView) -> Result<(), LedgerError> {
@@ -266,12 +296,14 @@ impl Follower {
                 SettlementStall::LostBlock(observed.height)
             );
         }
-        let mut entries = Vec::new();
-        if let Some(heads) = answer.heads {
-            entries =
-                heads.verify_entries(membership, &view).ok_or(LedgerError::InvalidSignature)?;
-        }
-        self.store_cut(&view).await?;
+        let requested_entries = (answer.heads)
+            .map(|heads| {
+                heads.verify_entries(membership, &view).ok_or(LedgerError::InvalidSignature)
+            })
+            .transpose()?;
+        let stored_heads = self.store_cut(&view).await?;
+        let (entries, sealed_rows) =
+            requested_entries.map_or(stored_heads, |entries| (entries, answer.sealed_rows));
         let (store, cut, base) = (self.store.clone(), self.cut.clone(), self.base_block.take());
         let write_files = move || {
             cut.iter().for_each(|cut| store.repair_cut(cut));
@@ -281,12 +313,7 @@ impl Follower {
         self.base_block =
             result.with_context(|| format!("cannot store block {height} in data_directory"))?;
         self.stored = ObservedView { view: view.into(), signature: Some(signature) };
-        Ok(LedgerUpdate {
-            view: self.stored.view.clone(),
-            signature,
-            entries,
-            sealed_rows: answer.sealed_rows,
-        })
+        Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries, sealed_rows })
     }
 }
 

@@ -172,7 +172,7 @@ impl LedgerHeads {
 }
 
 /// Returns whether `view` is consistent with the accepted head of `payer` being in the chain of `cut`.
-fn may_extend(cut: &Cut, view: &LedgerView, payer: AccountId) -> bool {
+pub(super) fn may_extend(cut: &Cut, view: &LedgerView, payer: AccountId) -> bool {
     let account = view.get_account(payer);
     let (index, outflow) = (cut.get_index(payer), cut.get_outflow(payer));
     (index, outflow) == (account.accepted_index, account.accepted_outflow)

@@ -303,3 +303,55 @@ fn stream_of_later_seals_does_not_keep_a_lock_from_the_ledger() {
     }
     assert_eq!(fixture.ledger.view().get_account(PAYER).released, u128::from(DEPOSIT - 150));
 }
+
+/// Returns the payers whose heads a node with the fixture's cut stores for the latest view.
+fn list_stored_payers(fixture: &Fixture, earlier: &Arc<LedgerView>) -> Vec<AccountId> {
+    let (cut, view) = (fixture.state.cut.clone(), fixture.ledger.view());
+    let base = RestoreBase { cut, view: earlier.clone(), has_unsettleable_payer: false };
+    let indexes = base.list_head_indexes(&fixture.network.membership, earlier, view);
+    indexes.iter_payers_ahead(fixture.ledger.contract().accepted_cut()).collect()
+}
+
+/// Returns a fixture whose ledger has accepted a head of each of three members, and has started a seal of `PAYER`.
+fn create_sealing_fixture() -> Fixture {
+    let mut fixture = Fixture::with_all_nodes(4);
+    for payer in [0, 1, 2].map(AccountId) {
+        fixture.network.pay(&mut fixture.state.cut, payer, &[(AccountId(3), 1)]);
+    }
+    (0..4).for_each(|id| fixture.submit_transaction(AccountId(id), Transaction::SupportVersion(9)));
+    fixture.run_blocks(INTERVAL_BLOCKS + 1);
+    while !fixture.ledger.view().governance.upgrade.is_version_9_active() {
+        fixture.run_blocks(1);
+    }
+    fixture.submit_transaction(PAYER, Transaction::CloseAccount);
+    fixture.run_blocks(1);
+    fixture
+}
+
+#[test]
+fn seal_with_a_quorum_needs_only_the_heads_that_are_ahead_of_the_cut() {
+    let mut fixture = create_sealing_fixture();
+    let earlier = fixture.ledger.view().clone();
+    let mut hidden_cut = fixture.state.cut.clone();
+    fixture.network.pay(&mut hidden_cut, AccountId(2), &[(PAYER, 1)]);
+    let entries = hidden_cut.get_entry(AccountId(2)).into_iter().collect();
+    fixture.submit_transaction(PAYER, Transaction::SubmitCheckpoint { entries, locks: vec![] });
+    fixture.network.pay(&mut fixture.state.cut, PAYEE, &[(PAYER, 1)]);
+    for member in (1..4).map(AccountId) {
+        fixture.submit_transaction(member, Transaction::ReportSeals(vec![(PAYER, 1)]));
+    }
+    fixture.run_blocks(1);
+    assert_eq!(fixture.ledger.view().count_ended_seals(), 1);
+    assert_eq!(list_stored_payers(&fixture, &earlier), [PAYER, AccountId(2)]);
+}
+
+#[test]
+fn seal_that_may_have_timed_out_needs_every_head() {
+    let mut fixture = create_sealing_fixture();
+    let mut earlier = fixture.ledger.view().clone();
+    while fixture.ledger.view().count_ended_seals() == 0 {
+        earlier = fixture.ledger.view().clone();
+        fixture.run_blocks(1);
+    }
+    assert_eq!(list_stored_payers(&fixture, &earlier), [0, 1, 2].map(AccountId));
+}

@@ -166,10 +166,11 @@ impl LedgerStatement for AcceptedHeads {
     const DOMAIN: Domain = Domain::LedgerHeads;
 }
 
-/// The accepted heads of all members in one block, as the ledger signed it. Nodes keep one for a restore.
+/// The members' accepted heads in one block, as the ledger signed them. A node keeps those for a restore that its
+/// own state may lack.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedCut {
-    /// The view of the block, which shows that `heads` omits nothing.
+    /// The view of the block.
     pub view: LedgerSigned<LedgerView>,
     /// The heads.
     pub heads: LedgerSigned<AcceptedHeads>,
@@ -181,13 +182,11 @@ impl SignedCut {
         self.view.value.height
     }
 
-    /// Returns the view and the entries, if the ledger signed both and no member's accepted head is missing.
+    /// Returns the view and the entries, if the ledger signed both.
     pub fn verify(self, membership: &Membership) -> Option<(LedgerView, Vec<CutEntry>)> {
         let view = self.view.verify(membership)?;
         let entries = self.heads.verify_entries(membership, &view)?;
-        let head_count = view.accounts.iter().filter(|account| account.accepted_index > 0).count();
-        let member_count = entries.iter().filter(|entry| !entry.payer().is_light()).count();
-        (member_count == head_count).then_some((view, entries))
+        Some((view, entries))
     }
 }
 
