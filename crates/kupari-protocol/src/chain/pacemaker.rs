@@ -11,18 +11,20 @@
 //! than cores or links can take them, that part grows. Once the interval exceeds the work for one bundle,
 //! rounds stop overlapping and it no longer grows.
 //!
-//! Rounds show an overload only after the aggregator's packets have queued. So large bundles lengthen the interval at once.
+//! Rounds show an overload only after the aggregator's packets have queued. So [large bundles](load) lengthen the interval at once.
 //!
 //! If the members are near and a round is mostly work, a second one in flight only queues, and a timer costs each payer a sync of
 //! its own. The network then runs in [waves](wave).
 
 mod aggregators;
+mod load;
 pub(crate) mod ticks;
 pub(crate) mod wave;
 
 use kupari_types::AccountId;
 
 use self::aggregators::RecentAggregators;
+use self::load::LoadLevel;
 use self::wave::Wave;
 use crate::Tuning;
 use crate::message::Bundle;
@@ -35,13 +37,6 @@ pub(crate) const BUSY_PAYER_COUNT: usize = 16;
 const STORM_PAYER_COUNT: usize = 128;
 /// Over distance, a shorter interval saves little of the latency, and adds headers to every bundle.
 const DISTANT_INTERVAL_MS: u64 = 100;
-/// With larger bundles, a two-core aggregator takes most of that interval for their submissions and shards.
-/// The interval is then longer by `HEAVY_INTERVAL_PERCENT`, which saves headers and so packets.
-const HEAVY_PAYLOAD_BYTES: usize = 33_000;
-const HEAVY_INTERVAL_PERCENT: u64 = 160;
-/// The typical sizes in a bundle's compact form.
-const COMPACT_HEADER_BYTES: usize = 104;
-const COMPACT_ROW_BYTES: usize = 4;
 /// The least interval and timeout while many members' links are congested. A round then often waits for a
 /// retransmission, and retries would add to the load.
 const CONGESTED_INTERVAL_MS: u64 = 400;
@@ -119,10 +114,7 @@ pub(crate) struct Pacemaker {
     /// The time from a bundle to its certificate.
     round: Estimate,
     aggregators: RecentAggregators,
-    /// The compact sizes of the latest bundles, latest first.
-    payload_bytes: [usize; 3],
-    /// Whether they are large enough for a longer interval.
-    is_heavy: bool,
+    load: LoadLevel,
     /// The time in which this member's nodes commit a record.
     commit: Estimate,
     round_trips: RoundTrips,
@@ -152,8 +144,7 @@ impl Pacemaker {
             min_interval_ms: min_interval_us.div_ceil(1_000),
             round: Estimate { value_us: 2 * min_interval_us },
             aggregators: RecentAggregators::default(),
-            payload_bytes: [0; 3],
-            is_heavy: false,
+            load: LoadLevel::default(),
             commit: Estimate::default(),
             round_trips: RoundTrips::default(),
             ticking_until_ms: 0,
@@ -207,28 +198,13 @@ impl Pacemaker {
             self.round = Estimate::from_sample(duration_ms);
         }
         self.round.add_sample(duration_ms);
-        self.aggregators.add_round(aggregator, duration_ms, self.get_distance_ms(), self.is_heavy);
+        let (distance_ms, is_heavy) = (self.get_distance_ms(), self.load.is_heavy());
+        self.aggregators.add_round(aggregator, duration_ms, distance_ms, is_heavy);
     }
 
     /// Takes a bundle that this member has just sent as the aggregator, or a certified one of another.
     pub fn handle_bundle(&mut self, bundle: &Bundle) {
-        // After a stall or a handover, a payer has several batches in one bundle. That load does not last.
-        let latest = bundle.iter_chains().filter_map(<[_]>::last);
-        let get_bytes = |row_count| COMPACT_HEADER_BYTES + COMPACT_ROW_BYTES * row_count;
-        self.add_payload(latest.map(|batch| get_bytes(batch.payments().iter().len())).sum());
-    }
-
-    fn add_payload(&mut self, byte_count: usize) {
-        self.payload_bytes.rotate_right(1);
-        self.payload_bytes[0] = byte_count;
-        // A stall or a handover makes one bundle small and the next one large.
-        self.is_heavy = match self.is_heavy {
-            true => self.payload_bytes.iter().any(|&bytes| bytes > HEAVY_PAYLOAD_BYTES),
-            false => {
-                self.payload_bytes.iter().sum::<usize>() / self.payload_bytes.len()
-                    > HEAVY_PAYLOAD_BYTES
-            }
-        };
+        self.load.add_payload(load::estimate_payload_bytes(bundle));
     }
 
     pub fn handle_commit(&mut self, duration_ms: u64) {
@@ -287,8 +263,7 @@ impl Pacemaker {
     /// Returns the interval without an overload or congestion.
     pub fn get_base_interval_ms(&self) -> u64 {
         let distant_ms = DISTANT_INTERVAL_MS.min(self.round_trips.base_quorum_ms * 5 / 4);
-        let percent = if self.is_heavy { HEAVY_INTERVAL_PERCENT } else { 100 };
-        self.min_interval_ms.max(distant_ms * percent / 100)
+        self.min_interval_ms.max(distant_ms * self.load.get_interval_percent() / 100)
     }
 
     /// Returns the least time between bundles, which applies if the previous one is small and certified.
@@ -511,24 +486,12 @@ mod tests {
     }
 
     #[test]
-    fn several_batches_of_each_payer_do_not_make_bundles_large() {
-        let network = kupari_types::testing::TestNetwork::new(4, 10_000);
-        let (mut cut, payer) = (kupari_types::Cut::new(&network.membership), AccountId(1));
-        let mut pacemaker = Pacemaker::new(&Tuning::default(), 4);
-        let payments: [&[_]; 3] =
-            [&[], &[(AccountId(2), 1)], &[(AccountId(2), 1), (AccountId(3), 1)]];
-        let batches = payments.map(|payments| network.pay(&mut cut, payer, payments).into());
-        pacemaker.handle_bundle(&Bundle { batches: batches.into() });
-        assert_eq!(pacemaker.payload_bytes[0], COMPACT_HEADER_BYTES + 2 * COMPACT_ROW_BYTES);
-    }
-
-    #[test]
     fn interval_grows_with_sustained_large_bundles_but_not_with_a_backlog() {
         let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
         pacemaker.set_round_trips(UNIFORM);
         pacemaker.handle_round(AccountId(1), 110);
         let intervals_ms = [20, 10, 48, 20, 20, 44, 44, 8, 52, 25, 25, 25].map(|kilobytes| {
-            pacemaker.add_payload(kilobytes * 1_000);
+            pacemaker.load.add_payload(kilobytes * 1_000);
             pacemaker.get_interval_ms()
         });
         assert_eq!(intervals_ms, [100, 100, 100, 100, 100, 100, 160, 160, 160, 160, 160, 100]);
