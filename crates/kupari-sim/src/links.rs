@@ -7,7 +7,7 @@ mod bottlenecks;
 mod connection;
 mod shape;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::scheduler::{
     Class, Frame, PingTiming, SendCountersByType, SendScheduler, TICK_MS, Traffic,
@@ -37,12 +37,14 @@ pub(crate) enum LinkOutput<Payload> {
         host: HostId,
         round_trips_ms: Vec<(HostId, u32)>,
     },
-    /// A connection timed out and was dialed again, which lost the messages on it.
+    /// A connection has opened, or has timed out, which lost the messages on it. It is then dialed again,
+    /// unless one end is isolated.
     Reconnected([HostId; 2]),
 }
 
 enum LinkEvent<Payload> {
     Tick(HostId),
+    Dial([HostId; 2]),
     Unblock { from: HostId, to: HostId },
     Arrive { from: HostId, to: HostId, connection_id: u64, frame: Frame<Payload> },
 }
@@ -59,6 +61,8 @@ pub(crate) struct Links<Payload> {
     pub shape: NetworkShape,
     /// The TCP segments that have been sent, without acknowledgements.
     pub segment_count: u64,
+    /// The frames between these hosts and the others are lost.
+    pub isolated_hosts: BTreeSet<HostId>,
     hosts: Vec<HostLinks<Payload>>,
     bottlenecks: Bottlenecks,
     events: EventQueue<LinkEvent<Payload>>,
@@ -81,7 +85,16 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
         };
         let hosts = host_members.iter().enumerate().map(create_host).collect();
         let bottlenecks = Bottlenecks::default();
-        Self { shape, segment_count: 0, hosts, bottlenecks, events, connection_count: 0, rng }
+        Self {
+            shape,
+            segment_count: 0,
+            isolated_hosts: BTreeSet::new(),
+            hosts,
+            bottlenecks,
+            events,
+            connection_count: 0,
+            rng,
+        }
     }
 
     /// Adds an unconnected host for the member with its index, on a network of `member_count` members.
@@ -110,6 +123,14 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
             self.hosts[from].scheduler.open_link(self.events.now_ms(), to);
             self.flush_host(from);
         }
+    }
+
+    pub fn schedule_connection(&mut self, delay_ms: u64, hosts: [HostId; 2]) {
+        self.events.schedule(delay_ms, LinkEvent::Dial(hosts));
+    }
+
+    fn is_interrupted(&self, first: HostId, second: HostId) -> bool {
+        self.isolated_hosts.contains(&first) != self.isolated_hosts.contains(&second)
     }
 
     pub fn disconnect_hosts(&mut self, first: HostId, second: HostId) {
@@ -167,6 +188,14 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
         loop {
             let output = match self.events.pop_until(end_ms)? {
                 LinkEvent::Tick(host) => self.handle_tick(host),
+                LinkEvent::Dial([first, second]) => {
+                    match self.is_interrupted(first, second) {
+                        true => self.disconnect_hosts(first, second),
+                        false => self.connect_hosts(first, second),
+                    }
+                    Some(LinkOutput::Reconnected([first, second]))
+                }
+                LinkEvent::Arrive { from, to, .. } if self.is_interrupted(from, to) => None,
                 LinkEvent::Unblock { from, to } => {
                     self.flush_connection(from, to);
                     None
@@ -186,8 +215,12 @@ impl<Payload: Clone + PartialEq> Links<Payload> {
     fn handle_tick(&mut self, host: HostId) -> Option<LinkOutput<Payload>> {
         let now_ms = self.events.now_ms();
         self.events.schedule(TICK_MS, LinkEvent::Tick(host));
-        let dead_links = self.hosts[host].scheduler.handle_tick(now_ms);
+        let mut dead_links = self.hosts[host].scheduler.handle_tick(now_ms);
         self.flush_host(host);
+        for remote in Vec::from_iter(dead_links.extract_if(.., |it| self.is_interrupted(host, *it)))
+        {
+            self.schedule_connection(0, [host, remote]);
+        }
         // The scheduler reports the other dead links again at the next tick.
         if let Some(&remote) = dead_links.first() {
             self.connect_hosts(host, remote);

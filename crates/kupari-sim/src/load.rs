@@ -8,6 +8,7 @@ mod attacks;
 mod cpu;
 mod followers;
 mod membership;
+mod outage;
 mod runs;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use kupari_types::{AccountId, Membership, Time};
 use rand::{RngExt, SeedableRng};
 
 use self::attacks::{HOSTILE_ID_PREFIX, LoadAdversary};
-use self::cpu::{Cores, SYNC_US, compute_step_us};
+use self::cpu::{Cores, OwnCore, SYNC_US, compute_step_us};
 use self::followers::Siblings;
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::traffic::TrafficSample;
@@ -69,6 +70,8 @@ struct Member {
     clock_error_ms: i64,
     /// How many times longer its steps and tasks take than those of the modelled machine.
     slowdown_factor: u64,
+    /// Without one, its jobs run on the shared cores.
+    own_core: Option<OwnCore>,
     cursor: Cursor,
     /// The id of the open call for events.
     feed_request_id: Option<u64>,
@@ -99,6 +102,7 @@ impl Member {
             is_scheduled: false,
             clock_error_ms: 0,
             slowdown_factor: 1,
+            own_core: None,
             cursor: Cursor::default(),
             feed_request_id: None,
         }
@@ -223,6 +227,8 @@ impl LoadSimulation {
         let is_connected = self.links.is_connected(first, second);
         for (local, remote) in [(first, second), (second, first)] {
             let member = AccountId(remote as u32);
+            let core = self.members[local].own_core.as_mut().filter(|_| is_connected);
+            core.into_iter().for_each(OwnCore::note_new_link);
             self.members[local].push_to_all_nodes(Input::PeerLink { member, is_connected });
         }
     }
@@ -255,6 +261,9 @@ impl LoadSimulation {
                 }
                 LinkOutput::Message { from, to, payload: message } => {
                     let from = AccountId(from as u32);
+                    if let Some(core) = &mut self.members[to].own_core {
+                        core.note_received_bytes(get_encoded_size(&message));
+                    }
                     self.members[to].inbox.push(Input::PeerMessage { from, message });
                 }
                 LinkOutput::RoundTrips { host, round_trips_ms } => {
@@ -340,8 +349,16 @@ impl LoadSimulation {
         let message_count = input_count + effects.iter().map(count_messages).sum::<usize>();
         let cost_us = compute_step_us(take_operation_counts(), message_count)
             * self.members[index].slowdown_factor;
-        let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
+        let end_ms = self.occupy_core(index, cost_us);
         self.running_steps.schedule(end_ms - self.now_ms, (index, effects));
+    }
+
+    /// Runs a job of the member at `index`. Returns the millisecond in which it ends.
+    fn occupy_core(&mut self, index: usize, cost_us: u64) -> u64 {
+        let Member { own_core, slowdown_factor, .. } = &mut self.members[index];
+        let Some(core) = own_core else { return self.cores.occupy_core(self.now_ms, cost_us) };
+        self.cores.used_us += cost_us;
+        core.run_job(self.now_ms, cost_us, *slowdown_factor)
     }
 
     fn finish_steps(&mut self) {
@@ -354,7 +371,7 @@ impl LoadSimulation {
     }
 
     fn start_sync(&mut self, index: usize) {
-        self.cores.occupy_core(self.now_ms, SYNC_US);
+        self.occupy_core(index, SYNC_US);
         let member = &mut self.members[index];
         let (count, delay_ms) = (member.syncing_count, self.rng.random_range(SYNC_MS));
         let delay_ms = delay_ms + member.replicated_ms.saturating_sub(self.now_ms);
@@ -387,7 +404,7 @@ impl LoadSimulation {
             Effect::RunTask(task) => {
                 let input = Input::TaskCompleted(task.run());
                 let cost_us = compute_step_us(take_operation_counts(), 1) * member.slowdown_factor;
-                let end_ms = self.cores.occupy_core(self.now_ms, cost_us);
+                let end_ms = self.occupy_core(index, cost_us);
                 self.delayed_inputs.schedule(end_ms - self.now_ms, (index, input));
             }
             Effect::Respond { id, result } => {

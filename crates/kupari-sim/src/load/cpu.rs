@@ -16,6 +16,9 @@ const SHARE_ADDITION_US: u64 = 20;
 const BATCH_US: u64 = 40;
 /// Sending or receiving one message.
 const MESSAGE_US: u64 = 15;
+/// Decrypting, decoding and hashing.
+const RECEIVED_BYTES_PER_US: u64 = 20;
+const HANDSHAKE_US: u64 = 1_000;
 /// Writing, replicating and syncing the log once, on all nodes of a member.
 pub(super) const SYNC_US: u64 = 1_500;
 
@@ -26,6 +29,31 @@ pub(super) fn compute_step_us(counts: OperationCounts, message_count: usize) -> 
         + counts.addition_count * SHARE_ADDITION_US
         + counts.signature_count * BATCH_US
         + message_count as u64 * MESSAGE_US
+}
+
+/// A core that one member has to itself. It also pays for what only matters on a saturated machine.
+#[derive(Default)]
+pub(super) struct OwnCore {
+    free_us: u64,
+    /// The work for links and received bytes since the previous job.
+    pending_us: u64,
+}
+
+impl OwnCore {
+    pub fn note_new_link(&mut self) {
+        self.pending_us += HANDSHAKE_US;
+    }
+
+    pub fn note_received_bytes(&mut self, byte_count: usize) {
+        self.pending_us += byte_count as u64 / RECEIVED_BYTES_PER_US;
+    }
+
+    /// Runs a job of `cost_us` after the earlier ones. Returns the millisecond in which it ends.
+    pub fn run_job(&mut self, now_ms: u64, cost_us: u64, slowdown_factor: u64) -> u64 {
+        let pending_us = std::mem::take(&mut self.pending_us) * slowdown_factor;
+        self.free_us = self.free_us.max(now_ms * 1_000) + cost_us + pending_us;
+        self.free_us / 1_000
+    }
 }
 
 /// Cores that run jobs in the order of their arrival.

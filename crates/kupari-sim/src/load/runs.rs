@@ -14,6 +14,8 @@ use crate::{Config, Report, Scenario, SimulationRng, Violation};
 
 const WINDOW_MS: u64 = 10_000;
 const VANISH_SECOND: u32 = 4;
+const OUTAGE_SECONDS: std::ops::Range<u32> = 8..22;
+const OUTAGE_WINDOW_MS: u64 = 2_000;
 /// The time after a disturbance from which finality must be normal, and after the load by which
 /// every payment must have arrived.
 const RECOVERY_MS: u64 = 5_000;
@@ -51,6 +53,12 @@ pub struct LoadOptions {
     /// Gives these members three nodes, and lets their leaders vanish after 4 s. Member 0 is the busiest payer.
     #[arg(long, value_delimiter = ',')]
     pub vanish: Vec<usize>,
+    /// Drops the packets of this many members of the last site from 8 to 22 s.
+    #[arg(long, default_value_t = 0)]
+    pub outage: usize,
+    /// Gives each member one core, which is two to seven times slower than the modelled one.
+    #[arg(long, conflicts_with = "shared_cores")]
+    pub uneven_cpu: bool,
     /// Starts the scenario with the network, and prints only how long that takes to become ready.
     #[arg(long, requires = "scenario")]
     pub readiness: bool,
@@ -79,6 +87,9 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     };
     simulation.members.iter_mut().for_each(|member| member.slowdown_factor = options.slowdown);
     simulation.set_core_count(options.shared_cores.map_or(member_count, usize::from));
+    if options.uneven_cpu {
+        simulation.set_uneven_cpu();
+    }
     if let Some(scenario) = options.scenario {
         if options.readiness {
             let ready_ms = simulation.start_under_attack(scenario);
@@ -89,6 +100,7 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
     let change_count = usize::from(options.membership_changes).min(member_count / 4);
     let mut changes = (change_count > 0).then(|| simulation.plan_membership_changes(change_count));
     let (start_ms, mut samples) = (simulation.now_ms, Vec::new());
+    let mut isolated = Default::default();
     simulation.take_traffic();
     for second in 0..options.seconds {
         let is_burst = options.bursts && (10..12).contains(&(second % 20));
@@ -99,6 +111,11 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         changes.iter_mut().for_each(|changes| simulation.advance_membership_changes(changes));
         for &index in options.vanish.iter().filter(|_| second == VANISH_SECOND) {
             simulation.members[index].siblings.has_leader_failed = true;
+        }
+        if second == OUTAGE_SECONDS.start {
+            isolated = simulation.start_outage(options.outage);
+        } else if second == OUTAGE_SECONDS.end {
+            simulation.end_outage();
         }
         simulation.run_for(1_000);
         samples.push(simulation.take_traffic());
@@ -128,6 +145,14 @@ pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
         let sent = simulation.compute_finality(|payment| payment.payer == index);
         let received = simulation.compute_finality(|payment| payment.payee == index);
         lines.push(format!("member {index} sent: {sent}; received: {received}"));
+    }
+    if !isolated.is_empty() {
+        let end_ms = start_ms + 1_000 * u64::from(options.seconds);
+        let p99s_ms = (start_ms..end_ms).step_by(OUTAGE_WINDOW_MS as usize).map(|start_ms| {
+            simulation.compute_finality_without(&isolated, start_ms, OUTAGE_WINDOW_MS).p99_ms
+        });
+        lines
+            .push(format!("p99 of the other members by 2 s window: {:?}", Vec::from_iter(p99s_ms)));
     }
     let shape = &simulation.links.shape;
     lines.extend((0..shape.paths.len()).map(|site| {

@@ -85,11 +85,12 @@ impl LoadSimulation {
         let sizes =
             sample.iter_reported().map(|(name, megabytes)| format!("{name} {megabytes:.1}"));
         format!(
-            "{} s: {} / {} ms; {} bundles from sites {:?}; {slow_count} slow, {overloaded_count} overloaded, {} signals; MB: {}",
+            "{} s: {} / {} ms; {} bundles of {} aggregators in sites {:?}; {slow_count} slow, {overloaded_count} overloaded, {} signals; MB: {}",
             sample.start_ms / 1_000,
             finality.p50_ms,
             finality.p99_ms,
             sample.bundles.len(),
+            BTreeSet::from_iter(sample.bundles.iter().map(|bundle| bundle.0)).len(),
             BTreeSet::from_iter(sample.bundles.iter().map(get_site)),
             sample.signal_count,
             Vec::from_iter(sizes).join(", "),
