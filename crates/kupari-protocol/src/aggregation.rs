@@ -10,6 +10,7 @@ pub(crate) mod lock_completer;
 pub(crate) mod message;
 mod queue;
 pub(crate) mod ranking;
+mod rejoin;
 pub(crate) mod relay;
 pub(crate) mod shares;
 pub(crate) mod topology;
@@ -21,9 +22,10 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::{AccountId, Digest, Epoch, Membership};
 
-use self::busy::BusyReporter;
+use self::busy::{BusyReporter, SATURATED_IDLE_PERCENT};
 use self::congestion::Congestion;
 use self::message::AggregationMessage;
+use self::rejoin::Rejoin;
 use crate::aggregation::aggregator::Aggregator;
 use crate::aggregation::collector::Collector;
 use crate::aggregation::endorser::Endorser;
@@ -33,6 +35,7 @@ use crate::aggregation::relay::Relay;
 use crate::aggregation::topology::LinkReporter;
 use crate::chain::Chain;
 use crate::chain::pacemaker::Pacemaker;
+use crate::chain::pacemaker::backoff::Attendance;
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::CollectorPlan;
 use crate::step::Step;
@@ -55,6 +58,11 @@ pub(crate) struct Aggregation {
     pub relay: Relay,
     congestion: Congestion,
     busy_reporter: BusyReporter,
+    pub rejoin: Rejoin,
+    /// `None` while it is outdated.
+    pub attendance: Option<Attendance>,
+    /// Whether the leader has had a step.
+    is_running: bool,
     pub endorser: Endorser,
     collector: Collector,
     delegated_shares: Vec<DelegatedShares>,
@@ -76,6 +84,9 @@ impl Aggregation {
             relay: Relay::default(),
             congestion: Congestion::new(step),
             busy_reporter: BusyReporter::default(),
+            rejoin: Rejoin::default(),
+            attendance: None,
+            is_running: false,
             endorser: Endorser::new(member_count),
             collector: Collector::default(),
             delegated_shares: Vec::new(),
@@ -94,11 +105,30 @@ impl Aggregation {
         self.lock_completer.add_accounts(account_count);
     }
 
+    pub fn handle_peer_link(&mut self, step: &Step, peer: AccountId, is_connected: bool) {
+        self.attendance = None;
+        // A peer may have sent its report on an older link before this node led.
+        if self.is_running {
+            if is_connected {
+                self.rejoin.handle_connected(step.now_ms());
+            }
+            self.ranking.topology.handle_peer_link(step.now_ms(), peer, is_connected);
+        }
+    }
+
     /// Takes the percentage of the machine's recent CPU time that was idle.
     pub fn handle_idle_cpu(&mut self, step: &mut Step, idle_percent: u8) {
         // Members that share cores are all equally busy.
         if self.pacemaker.is_pipelining_over_distance(step.now_ms()) {
             self.busy_reporter.handle_idle_cpu(step, &self.ranking, idle_percent);
+        }
+        // Payers are slow to blame an aggregator during a backoff.
+        if self.pacemaker.is_backing_off()
+            && idle_percent < SATURATED_IDLE_PERCENT
+            && self.ranking.is_primary(step, step.member)
+            && self.ranking.find_own_resignation(step).is_none()
+        {
+            self.ranking.resign_turn(step);
         }
     }
 
@@ -189,6 +219,17 @@ impl Aggregation {
 
     /// Starts and sends the member's own bundles, and examines one of another aggregator.
     pub fn advance_rounds(&mut self, step: &mut Step, chain: &mut Chain) {
+        self.is_running = true;
+        let attendance =
+            *self.attendance.get_or_insert_with(|| self.ranking.topology.assess_attendance(step));
+        self.pacemaker.update_backoff(step.now_ms(), attendance, self.ranking.count_active(step));
+        if self.rejoin.is_rejoining(step.now_ms()) && !step.has_quorum_connected() {
+            // The outage began before the links closed, and made them seem slow.
+            self.relay.burst_meter = Default::default();
+            self.link_reporter.forget_tests();
+        }
+        self.pacemaker.set_rejoining(self.rejoin.is_rejoining(step.now_ms()));
+        self.ranking.is_incomplete = self.rejoin.poll_opening_links(step);
         let is_suspected = self.relay.is_delay_suspected(step.now_ms());
         self.congestion.advance(
             step,

@@ -42,6 +42,7 @@ use crate::simulation::{START_UNIX_MS, create_membership};
 use crate::{Config, SimulationRng};
 
 const CLIENT_INTERVAL_MS: u64 = 5;
+const CPU_SAMPLE_INTERVAL_MS: u64 = 1_000;
 /// The time after which a client repeats a submission that failed.
 const RETRY_DELAY_MS: u64 = 50;
 /// A sync with a sibling, on the machines of `journal/measurements/many-machines-figures.md`.
@@ -241,6 +242,13 @@ impl LoadSimulation {
             }
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
                 self.run_clients();
+            }
+            if now_ms.is_multiple_of(CPU_SAMPLE_INTERVAL_MS) {
+                for Member { own_core, inbox, .. } in &mut self.members {
+                    let sample =
+                        own_core.as_mut().map(|it| it.take_idle_percent(CPU_SAMPLE_INTERVAL_MS));
+                    inbox.extend(sample.map(Input::IdleCpu));
+                }
             }
             self.run_adversary();
             self.run_members();

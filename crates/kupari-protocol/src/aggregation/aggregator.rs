@@ -127,7 +127,13 @@ impl Aggregator {
                 if is_accepted && from != step.member && !self.has_parent(&batch) =>
             {
                 note_deferred_batch(step, chain, &batch);
-                chain.fetch_queue.push(from, FetchReason::Unknown)
+                // A new leader gets such a batch of every payer, and one update ends all those claims.
+                let parent_index = index.saturating_sub(1);
+                let reason = match parent_index > step.state().get_locked_index(payer) {
+                    true => FetchReason::Heads(vec![(payer, parent_index)]),
+                    false => FetchReason::Unknown,
+                };
+                chain.fetch_queue.push(from, reason)
             }
             _ => {}
         }

@@ -16,6 +16,8 @@ use crate::step::Step;
 const MIN_AGGREGATOR_IDLE_PERCENT: u8 = 40;
 /// This is higher, to include the machines of the busiest payers and payees. An aggregator compares the reports.
 const MIN_RELAY_IDLE_PERCENT: u8 = 48;
+/// With less, the machine itself delays its rounds.
+pub(super) const SATURATED_IDLE_PERCENT: u8 = 10;
 const REPORT_LIFETIME_MS: u64 = 10_000;
 /// The least time between reports to the same aggregator.
 const REPORT_INTERVAL_MS: u64 = REPORT_LIFETIME_MS / 2;

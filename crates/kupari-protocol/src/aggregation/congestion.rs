@@ -81,11 +81,11 @@ impl Congestion {
         is_suspected: bool,
     ) {
         let now_ms = step.now_ms();
-        // In a wave, the members share cores instead of links.
+        // Busy cores delay echoes too.
         if self.probe.is_none()
             && now_ms >= self.next_probe_ms
             && (std::mem::take(&mut self.has_neighbor_signal) || is_suspected)
-            && pacemaker.get_wave(now_ms).is_none()
+            && !pacemaker.is_cpu_bound(now_ms)
         {
             self.probe = Some(QueueProbe::new(step, topology));
         }

@@ -9,6 +9,7 @@ use kupari_types::AccountId;
 
 use super::aggregator::Aggregator;
 use super::ranking::Ranking;
+use crate::chain::pacemaker::Pacemaker;
 use crate::message::AggregationMessage;
 use crate::step::Step;
 
@@ -51,12 +52,20 @@ impl LockCompleter {
         self.timers.resize(account_count, LockTimer::default());
     }
 
-    pub fn advance(&mut self, step: &mut Step, ranking: &Ranking, aggregator: &mut Aggregator) {
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        aggregator: &mut Aggregator,
+    ) {
         if !step.poll_deadline(self.next_scan_ms) {
             return;
         }
         self.next_scan_ms = step.schedule(step.tuning.finish_delay_ms / 2);
         let member_count = step.membership.registry.account_count();
+        // The payer must have had time to retry.
+        let first_delay_ms = step.tuning.finish_delay_ms + pacemaker.get_backoff_timeout_ms();
         let light_payers = step.state().locked_light_payers();
         self.light_timers.retain(|payer, _| light_payers.contains(payer));
         light_payers.iter().for_each(|&payer| _ = self.light_timers.entry(payer).or_default());
@@ -68,7 +77,7 @@ impl LockCompleter {
             let Some(lock) = step.state().get_lock(payer) else { continue };
             let distance =
                 (step.member.index() + member_count - payer.index() % member_count) % member_count;
-            let delay_ms = step.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;
+            let delay_ms = first_delay_ms + distance as u64 * STAGGER_MS;
             if timer.index != lock.header().index || !step.has_quorum_connected() {
                 let due_ms = step.now_ms() + delay_ms;
                 *timer = LockTimer { index: lock.header().index, attempt_count: 0, due_ms };

@@ -98,6 +98,8 @@ struct Failure {
 
 pub(crate) struct Ranking {
     pub topology: Topology,
+    /// Whether the member still lacks links to members that the others can reach.
+    pub is_incomplete: bool,
     order: Vec<AccountId>,
     /// By member.
     penalties: Vec<Penalty>,
@@ -129,6 +131,7 @@ impl Ranking {
         Self {
             topology: Topology::new(membership.registry.account_count()),
             penalties: vec![Penalty::default(); membership.registry.account_count()],
+            is_incomplete: false,
             order,
             active: ActiveAggregators::default(),
             failures: VecDeque::new(),
@@ -232,7 +235,7 @@ impl Ranking {
     }
 
     /// Returns whether `member` is the aggregator of the payers for which none has been late.
-    fn is_primary(&self, step: &Step, member: AccountId) -> bool {
+    pub fn is_primary(&self, step: &Step, member: AccountId) -> bool {
         self.iter_candidates(step).next() == Some(member)
     }
 
@@ -278,6 +281,11 @@ impl Ranking {
         let busiest = self.active.iter(step.now_ms()).next();
         !self.active.contains(step.now_ms(), member)
             && busiest.is_some_and(|busiest| !self.is_ranked_high(step, busiest.member))
+    }
+
+    /// Counts the aggregators that have lately certified bundles, up to four.
+    pub fn count_active(&self, step: &Step) -> usize {
+        self.active.iter(step.now_ms()).count()
     }
 
     fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
@@ -353,6 +361,7 @@ impl Ranking {
 
     /// Gives up this member's turn, and those in which it would stand in for others.
     pub fn resign_turn(&self, step: &mut Step) {
+        tracing::debug!("resigning as aggregator");
         if !step.is_version_9_active() {
             return step.broadcast(AggregationMessage::Resign);
         }

@@ -13,14 +13,18 @@
 
 mod reporter;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::{AccountId, Committee, MemberSet};
 
 pub(crate) use self::reporter::{LinkReporter, LocalConditions};
 use super::busy::BusyReports;
+use super::rejoin::REJOIN_DURATION_MS;
 use crate::chain::pacemaker::RoundTrips;
+use crate::chain::pacemaker::backoff::Attendance;
 use crate::message::{Distance, LinkQuality, LinkReport};
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// Round trips that differ by no more than this count as equal.
@@ -29,6 +33,8 @@ pub(crate) const DISTANCE_TOLERANCE_MS: u32 = 12;
 const MIN_NEAR_PEER_COUNT: usize = 3;
 /// Congested members skip their turns while one member in this many remains.
 const MIN_AGGREGATOR_SHARE_DIVISOR: usize = 6;
+/// The return of more than one member in this many loads the others.
+const REJOINING_SHARE_DIVISOR: usize = 20;
 /// A peer's minimum round trip is kept for one to two such periods.
 const BASE_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
@@ -49,7 +55,10 @@ pub(crate) struct Topology {
     pub busy_reports: BusyReports,
     /// By member, this one included.
     reports: Vec<Option<StoredReport>>,
-    /// The number of members whose quality is [`LinkQuality::Good`].
+    /// The peers that have reported no spare bandwidth since their link closed, or ever. Each with the time of its link's
+    /// latest change.
+    absent: BTreeMap<AccountId, u64>,
+    /// The number of the other members whose quality is [`LinkQuality::Good`].
     good_count: usize,
     /// The members that have signalled congestion, and the rest of each site that mostly has.
     congested: MemberSet,
@@ -101,6 +110,7 @@ impl Topology {
             period_end_ms: 0,
             busy_reports: BusyReports::default(),
             reports: vec![None; member_count],
+            absent: BTreeMap::new(),
             good_count: member_count,
             congested: MemberSet::default(),
             can_skip_congested: false,
@@ -193,11 +203,44 @@ impl Topology {
         if report.distances.len() != self.distances.len() {
             return Err(InvalidData::OTHER_ACCOUNT_COUNT);
         }
-        self.good_count += usize::from(report.quality == LinkQuality::Good);
-        self.good_count -= usize::from(self.get_quality(member) == LinkQuality::Good);
+        self.good_count -= usize::from(self.is_good(member));
+        if report.quality < LinkQuality::LowBandwidth {
+            self.absent.remove(&member);
+        }
         let typical_distance_ms = compute_typical_distance_ms(&report.distances);
         self.reports[member.index()] = Some(StoredReport { report, typical_distance_ms });
+        self.good_count += usize::from(self.is_good(member));
         Ok(())
+    }
+
+    pub fn handle_peer_link(&mut self, now_ms: u64, peer: AccountId, is_connected: bool) {
+        if !is_connected || self.get_report(peer).is_none() || self.absent.contains_key(&peer) {
+            self.good_count -= usize::from(self.is_good(peer));
+            self.absent.insert(peer, now_ms);
+        }
+    }
+
+    fn is_good(&self, member: AccountId) -> bool {
+        self.get_quality(member) == LinkQuality::Good && !self.absent.contains_key(&member)
+    }
+
+    pub fn assess_attendance(&self, step: &Step) -> Attendance {
+        let (committee, now_ms) = (&step.membership.committee, step.now_ms());
+        let reachable = committee.members().filter(|&it| step.peers.is_reachable(it, now_ms));
+        let (mut present_count, mut rejoining_count) = (0, 0);
+        for member in reachable {
+            match self.absent.get(&member) {
+                None => present_count += 1,
+                Some(ms) => rejoining_count += usize::from(now_ms < ms + 2 * REJOIN_DURATION_MS),
+            }
+        }
+        if present_count <= committee.quorum_size() + committee.fault_tolerance() / 4 {
+            Attendance::Minimal
+        } else if rejoining_count > (committee.member_count() / REJOINING_SHARE_DIVISOR).max(1) {
+            Attendance::Rejoining
+        } else {
+            Attendance::Normal
+        }
     }
 
     pub fn get_report(&self, member: AccountId) -> Option<&Arc<LinkReport>> {
@@ -210,17 +253,22 @@ impl Topology {
     }
 
     /// Returns whether `member` takes its turns as aggregator. All do if the members with good links
-    /// are so few that none of them need be honest. A congested one does only if few others do.
+    /// are so few that none of them need be honest, and absent ones too if the others are that few. A congested one does
+    /// only if few others do.
     pub fn takes_turns(&self, member: AccountId) -> bool {
         let is_avoided = self.can_skip_congested && self.congested.contains(member);
+        let is_few = |count: usize| 3 * count < self.reports.len();
         !is_avoided
-            && (self.get_quality(member) == LinkQuality::Good
-                || 3 * self.good_count < self.reports.len())
+            && (self.is_good(member)
+                || is_few(self.good_count)
+                    && (!self.absent.contains_key(&member)
+                        || is_few(self.reports.len() - self.absent.len())))
     }
 
     /// Returns whether `member` reports bandwidth to spare for others.
     pub fn has_spare_bandwidth(&self, member: AccountId) -> bool {
         !self.congested.contains(member)
+            && !self.absent.contains_key(&member)
             && self
                 .get_report(member)
                 .is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
@@ -288,6 +336,28 @@ mod tests {
         assert!(
             topology.store_report(AccountId(1), create_report(&[1], LinkQuality::Good)).is_err()
         );
+    }
+
+    #[test]
+    fn silent_or_returned_member_takes_no_turn_while_a_third_of_the_members_have_reported() {
+        let (mut topology, members) = (Topology::new(6), [0, 1, 2, 3, 4, 5].map(AccountId));
+        members.iter().for_each(|&member| topology.handle_peer_link(0, member, true));
+        assert_eq!(members.map(|it| topology.takes_turns(it)), [true; 6]);
+        for &member in &members[..3] {
+            topology.store_report(member, create_report(&[1; 6], LinkQuality::Distant)).unwrap();
+        }
+        assert_eq!(
+            members.map(|it| topology.takes_turns(it)),
+            [true, true, true, false, false, false]
+        );
+        for is_connected in [false, true] {
+            topology.handle_peer_link(0, members[0], is_connected);
+        }
+        for (quality, expected) in [(LinkQuality::LowBandwidth, false), (LinkQuality::Good, true)] {
+            assert!(!topology.takes_turns(members[0]) && !topology.has_spare_bandwidth(members[0]));
+            topology.store_report(members[0], create_report(&[1; 6], quality)).unwrap();
+            assert_eq!(topology.takes_turns(members[0]), expected);
+        }
     }
 
     #[test]

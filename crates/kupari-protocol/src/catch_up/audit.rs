@@ -86,6 +86,7 @@ impl Auditor {
         }
         if step.state().released_headers().is_empty()
             || !step.has_quorum_connected()
+            || pacemaker.is_rejoining()
             || !step.poll_deadline(self.next_send_ms)
         {
             return Ok(());

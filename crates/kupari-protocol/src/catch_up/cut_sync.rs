@@ -74,7 +74,11 @@ impl CutSync {
     }
 
     /// Notes that the member has applied a bundle of honest payers.
-    pub fn handle_applied_bundle(&mut self) {
+    pub fn handle_applied_bundle(&mut self, now_ms: u64, chain: &mut Chain) {
+        if self.takeover.is_behind(now_ms) {
+            chain.fetch_queue.remove_unnamed();
+            self.requests.cancel_claimant_request();
+        }
         self.takeover.handle_applied_bundle();
         self.requests.handle_applied_bundle();
     }

@@ -81,6 +81,11 @@ impl FetchQueue {
         self.claims.pop_front().map(|claim| claim.peer)
     }
 
+    /// Removes the claims that name no heads, and so would not lapse although the member has caught up.
+    pub fn remove_unnamed(&mut self) {
+        self.claims.retain(|claim| matches!(claim.reason, FetchReason::Heads(_)));
+    }
+
     /// Removes the claims that `cut` has reached, and those of unreachable peers.
     pub fn remove_obsolete(&mut self, cut: &Cut, is_reachable: impl Fn(AccountId) -> bool) {
         self.claims.retain(|claim| !claim.reason.has_lapsed(cut) && is_reachable(claim.peer));

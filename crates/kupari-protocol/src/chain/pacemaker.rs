@@ -17,6 +17,7 @@
 //! its own. The network then runs in [waves](wave).
 
 mod aggregators;
+pub(crate) mod backoff;
 mod load;
 pub(crate) mod ticks;
 pub(crate) mod wave;
@@ -24,6 +25,7 @@ pub(crate) mod wave;
 use kupari_types::AccountId;
 
 use self::aggregators::RecentAggregators;
+use self::backoff::{Attendance, Backoff, CONTENDED_AGGREGATOR_COUNT};
 use self::load::LoadLevel;
 use self::wave::Wave;
 use crate::Tuning;
@@ -131,7 +133,10 @@ pub(crate) struct Pacemaker {
     is_overloaded: bool,
     /// Whether the member sees no certificates, because its new leader is catching up.
     is_behind: bool,
+    /// The same because it has just regained its quorum.
+    is_rejoining: bool,
     congestion: CongestionLevel,
+    backoff: Backoff,
     /// The time that the latest cut took to arrive.
     update_ms: u64,
 }
@@ -156,7 +161,9 @@ impl Pacemaker {
             wave: Wave::default(),
             is_overloaded: false,
             is_behind: false,
+            is_rejoining: false,
             congestion: CongestionLevel::None,
+            backoff: Backoff::default(),
             update_ms: 0,
         }
     }
@@ -254,10 +261,20 @@ impl Pacemaker {
 
     /// Returns the time between an aggregator's bundles under load.
     pub fn get_interval_ms(&self) -> u64 {
-        let overload_ms = 2 * self.get_round_ms().saturating_sub(self.get_distance_ms() * 3 / 2);
+        let [overload_ms, unconfirmed_ms] = [self.get_round_ms(), self.round.get_ms()]
+            .map(|round_ms| self.compute_overload_interval_ms(round_ms));
         let congested_ms =
             if self.congestion == CongestionLevel::None { 0 } else { CONGESTED_INTERVAL_MS };
-        overload_ms.max(congested_ms).min(MAX_INTERVAL_MS).max(self.get_base_interval_ms())
+        let backoff_ms = self.backoff.get_interval_ms(unconfirmed_ms);
+        overload_ms
+            .max(congested_ms)
+            .max(backoff_ms)
+            .min(MAX_INTERVAL_MS)
+            .max(self.get_base_interval_ms())
+    }
+
+    fn compute_overload_interval_ms(&self, round_ms: u64) -> u64 {
+        2 * round_ms.saturating_sub(self.get_distance_ms() * 3 / 2)
     }
 
     /// Returns the interval without an overload or congestion.
@@ -308,8 +325,47 @@ impl Pacemaker {
         } else if self.is_congested() || self.is_behind {
             CONGESTED_TIMEOUT_MS.max(self.min_timeout_ms)
         } else {
-            self.min_timeout_ms
+            self.get_backoff_timeout_ms().max(self.min_timeout_ms)
         }
+    }
+
+    /// Returns the least timeout while this member or the quorum is likelier to be slow than an aggregator, and otherwise 0.
+    pub fn get_backoff_timeout_ms(&self) -> u64 {
+        let is_slow = self.is_rejoining || self.is_quorum_minimal();
+        if is_slow { CONGESTED_TIMEOUT_MS } else { 0 }
+    }
+
+    /// Follows the `attendance`, and the number of aggregators that have lately certified bundles.
+    pub fn update_backoff(&mut self, now_ms: u64, attendance: Attendance, aggregator_count: usize) {
+        // Near members run in waves, which need no backoff.
+        let is_loaded = self.busy_payer_count > 0
+            && now_ms < self.busy_until_ms + 2 * ROUND_LIFETIME_MS
+            && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS;
+        let is_contended = aggregator_count >= CONTENDED_AGGREGATOR_COUNT
+            && self.compute_overload_interval_ms(self.round.get_ms()) > self.get_base_interval_ms();
+        self.backoff.update(is_loaded, attendance, is_contended);
+    }
+
+    pub fn is_backing_off(&self) -> bool {
+        self.backoff.is_active()
+    }
+
+    /// Returns whether a quorum needs nearly all members that are present, under load.
+    pub fn is_quorum_minimal(&self) -> bool {
+        self.backoff.is_quorum_minimal()
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.is_rejoining
+    }
+
+    pub fn set_rejoining(&mut self, is_rejoining: bool) {
+        self.is_rejoining = is_rejoining;
+    }
+
+    /// Returns whether delays come from busy cores, so that a test of the links would only add to them.
+    pub fn is_cpu_bound(&self, now_ms: u64) -> bool {
+        self.get_wave(now_ms).is_some() || self.is_rejoining || self.is_backing_off()
     }
 
     /// Returns the length of a backup slot for a batch that has been late for `late_ms`. It doubles with
@@ -432,6 +488,7 @@ impl Pacemaker {
     pub fn is_aggregator_slow(&self, now_ms: u64) -> bool {
         self.is_pipelining(now_ms)
             && self.congestion == CongestionLevel::None
+            && !self.is_backing_off()
             && self.aggregators.is_latest_alone_slow()
     }
 

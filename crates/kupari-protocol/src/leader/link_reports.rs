@@ -1,6 +1,6 @@
 //! Exchanges [`LinkReport`](crate::message::LinkReport)s with the other members.
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, MemberSet};
 use rand::RngExt;
 
 use super::Leader;
@@ -18,6 +18,7 @@ impl Leader {
         let round_trips =
             self.aggregation.ranking.topology.measure_round_trips(&self.step.membership.committee);
         self.aggregation.pacemaker.set_round_trips(round_trips);
+        self.aggregation.attendance = None;
     }
 
     /// Like [`Self::set_round_trips`], and publishes this member's report if it is due.
@@ -33,7 +34,10 @@ impl Leader {
         let requests = &self.catch_up.cut_sync.requests;
         let is_untested = self.aggregation.ranking.topology.get_report(step.member).is_none()
             && requests.is_slow(step.now_ms());
-        if !requests.is_overloaded() && (is_untested || !step.has_quorum_connected()) {
+        let is_undecided = self.aggregation.rejoin.is_undecided(step.now_ms());
+        if !requests.is_overloaded()
+            && (is_untested || is_undecided || !step.has_quorum_connected())
+        {
             return;
         }
         // A new aggregator has enough to do without this broadcast.
@@ -46,8 +50,9 @@ impl Leader {
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_peer_count(),
             is_overloaded: requests.is_overloaded(),
-            is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms()),
-            is_cpu_bound: self.aggregation.pacemaker.get_wave(step.now_ms()).is_some(),
+            is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms())
+                || self.aggregation.rejoin.is_rejoining(step.now_ms()),
+            is_cpu_bound: self.aggregation.pacemaker.is_cpu_bound(step.now_ms()),
             is_turn_near: self
                 .aggregation
                 .ranking
@@ -64,7 +69,9 @@ impl Leader {
             nonce,
         ) {
             tracing::debug!(quality = ?report.quality, report.broadcast_delay_ms, "reporting the links");
-            step.broadcast(AggregationMessage::LinkReport { report, nonce: Some(nonce) });
+            let nonce = Some(nonce).filter(|_| !conditions.is_cpu_bound);
+            step.broadcast(AggregationMessage::LinkReport { report, nonce });
+            self.aggregation.rejoin.unreported_peers = MemberSet::default();
         }
     }
 
@@ -79,10 +86,24 @@ impl Leader {
         {
             self.step.send(peer, AggregationMessage::ResignUntil { until_turn });
         }
-        if let Some(report) =
-            self.aggregation.ranking.topology.get_report(self.step.member).cloned()
+        self.aggregation.rejoin.unreported_peers.insert(peer);
+    }
+
+    /// A rejoining member sends no report from before its absence, which would get it duties.
+    pub(super) fn resend_deferred_reports(&mut self) {
+        let Aggregation { rejoin, ranking, .. } = &mut self.aggregation;
+        rejoin.update_isolation(&self.step);
+        if rejoin.is_rejoining(self.step.now_ms())
+            && ranking.topology.has_spare_bandwidth(self.step.member)
         {
-            self.step.send(peer, AggregationMessage::LinkReport { report, nonce: None });
+            return;
+        }
+        let peers = std::mem::take(&mut rejoin.unreported_peers);
+        if let Some(report) = ranking.topology.get_report(self.step.member) {
+            for peer in peers.iter() {
+                let report = report.clone();
+                self.step.send(peer, AggregationMessage::LinkReport { report, nonce: None });
+            }
         }
     }
 }

@@ -173,7 +173,9 @@ impl Submitter {
 
     /// Submits a signed `batch` that extends the outstanding ones.
     pub fn submit_batch(&mut self, step: &mut Step, ranking: &Ranking, batch: Arc<Batch>) {
-        self.follow_ranking(step, ranking);
+        if !ranking.is_incomplete {
+            self.follow_ranking(step, ranking);
+        }
         if self.batches.is_empty() {
             self.waiting_since_ms = step.now_ms();
         }
@@ -265,7 +267,7 @@ impl Submitter {
         if !step.has_quorum_connected() || chain.get_endorsement_blocker(step).is_some() {
             self.waiting_since_ms = now_ms;
         }
-        if !step.has_quorum_connected() || is_chain_sealed(step) {
+        if !step.has_quorum_connected() || ranking.is_incomplete || is_chain_sealed(step) {
             // No aggregator is to blame. The window is resent once the links are back.
             self.submitted_times_ms.fill(now_ms);
             (self.primary, self.backup) = (None, None);
@@ -355,7 +357,9 @@ impl Submitter {
         let Some(primary) = &self.primary else { return false };
         let sent_ms = self.submitted_times_ms[0].max(primary.since_ms);
         let heard_ms = if primary.is_censoring() { 0 } else { primary.heard_ms };
-        let factor = if is_busy { BUSY_PRIMARY_FACTOR } else { 1 };
+        // The timeout already allows for a slow quorum if that is minimal.
+        let factor =
+            if is_busy && !pacemaker.is_quorum_minimal() { BUSY_PRIMARY_FACTOR } else { 1 };
         // An aggregator on a timer bundles at every tick, but one that runs in waves is silent between them.
         let silence_factor = if pacemaker.get_wave(step.now_ms()).is_some() { factor } else { 1 };
         let silence_ms =

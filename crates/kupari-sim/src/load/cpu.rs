@@ -37,6 +37,8 @@ pub(super) struct OwnCore {
     free_us: u64,
     /// The work for links and received bytes since the previous job.
     pending_us: u64,
+    /// Since the previous sample.
+    used_us: u64,
 }
 
 impl OwnCore {
@@ -48,9 +50,15 @@ impl OwnCore {
         self.pending_us += byte_count as u64 / RECEIVED_BYTES_PER_US;
     }
 
+    /// Returns the idle share of the `duration_ms` since the previous call.
+    pub fn take_idle_percent(&mut self, duration_ms: u64) -> u8 {
+        100_u64.saturating_sub(std::mem::take(&mut self.used_us) / (10 * duration_ms)) as u8
+    }
+
     /// Runs a job of `cost_us` after the earlier ones. Returns the millisecond in which it ends.
     pub fn run_job(&mut self, now_ms: u64, cost_us: u64, slowdown_factor: u64) -> u64 {
         let pending_us = std::mem::take(&mut self.pending_us) * slowdown_factor;
+        self.used_us += cost_us + pending_us;
         self.free_us = self.free_us.max(now_ms * 1_000) + cost_us + pending_us;
         self.free_us / 1_000
     }

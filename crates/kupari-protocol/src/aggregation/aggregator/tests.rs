@@ -74,3 +74,17 @@ fn unproven_objection_reduces_a_bundle_only_once_it_has_blocked_the_quorum_for_a
     assert_eq!(aggregator.rounds[1].bundle.batches, aggregator.rounds[0].bundle.batches[..1]);
     assert!(aggregator.suspects.is_excluded(blocking_payer, step.now_ms()));
 }
+
+#[test]
+fn submission_without_its_parent_causes_no_request_once_the_cut_has_that() {
+    let (network, payer) = (TestNetwork::new(4, 10), AccountId(1));
+    let mut step = Step::from_test_network(&network);
+    let (chain, mut cut) = (&mut Chain::from_test_step(&step), step.state().cut().clone());
+    network.pay(&mut cut, payer, &[]);
+    let batch = Arc::new(network.create_batch(&cut, payer, &[(AccountId(2), 1)]));
+    Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch, true).unwrap();
+    for (cut, expected) in [(step.state().cut(), Some(payer)), (&cut, None)] {
+        chain.fetch_queue.remove_obsolete(cut, |_| true);
+        assert_eq!(chain.fetch_queue.front(), expected);
+    }
+}

@@ -35,6 +35,7 @@ const LOW_BANDWIDTH_MARGIN_MS: u32 = 35;
 struct BandwidthTest {
     nonce: u64,
     started_ms: u64,
+    /// The peers that are asked to acknowledge it.
     peer_count: usize,
     acknowledgers: MemberSet,
     delays_ms: Vec<u32>,
@@ -110,6 +111,10 @@ impl LinkReporter {
         }
     }
 
+    pub fn forget_tests(&mut self) {
+        (self.test, self.delays_ms) = (None, [0; 2]);
+    }
+
     pub fn handle_ack(&mut self, now_ms: u64, topology: &Topology, peer: AccountId, nonce: u64) {
         if let Some(test) = self.test.as_mut().filter(|test| test.nonce == nonce)
             && test.acknowledgers.insert(peer)
@@ -121,7 +126,7 @@ impl LinkReporter {
     }
 
     /// Returns a report if one is due, and stores it in `topology`. The caller broadcasts it with
-    /// the random `nonce`. To be called at least once a second.
+    /// the random `nonce`, unless the members are CPU-bound. To be called at least once a second.
     pub fn poll_report(
         &mut self,
         now_ms: u64,
@@ -129,7 +134,7 @@ impl LinkReporter {
         conditions: LocalConditions,
         nonce: u64,
     ) -> Option<Arc<LinkReport>> {
-        self.test.take_if(|_| conditions.is_cpu_bound);
+        self.test.take_if(|test| conditions.is_cpu_bound || test.peer_count == 0);
         if let Some(mut test) =
             self.test.take_if(|test| now_ms >= test.started_ms + TEST_DURATION_MS)
         {
@@ -167,7 +172,8 @@ impl LinkReporter {
         let is_new_quality = published.is_none_or(|report| report.quality != quality);
         // The distances of a full link change with its queue, and each report adds to that queue.
         let is_outdated = quality < LinkQuality::LowBandwidth
-            && (is_latest_slow && !conditions.is_cpu_bound
+            && !conditions.is_cpu_bound
+            && (is_latest_slow
                 || published.is_some_and(|report| {
                     have_distances_changed(&report.distances, &topology.distances)
                 }));
@@ -196,7 +202,7 @@ impl LinkReporter {
         self.test = Some(BandwidthTest {
             nonce,
             started_ms: now_ms,
-            peer_count: conditions.connected_peer_count,
+            peer_count: if conditions.is_cpu_bound { 0 } else { conditions.connected_peer_count },
             acknowledgers: MemberSet::default(),
             delays_ms: Vec::new(),
         });

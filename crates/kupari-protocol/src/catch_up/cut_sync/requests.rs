@@ -82,6 +82,8 @@ pub(crate) struct RequestScheduler {
     pub is_link_clear: bool,
     /// Set while an unlimited request has preceded the first claim.
     claimant_request_ms: Option<u64>,
+    /// Gets the next unlimited request.
+    next_source: Option<AccountId>,
 }
 
 impl RequestScheduler {
@@ -91,6 +93,12 @@ impl RequestScheduler {
 
     pub fn cancel_claimant_request(&mut self) {
         self.claimant_request_ms = None;
+    }
+
+    /// Forgets the timeouts of an outage, and asks `peer` next. The near peers may have had the same outage.
+    pub fn restart_with_source(&mut self, peer: AccountId) {
+        (self.regular, self.far, self.next_source) =
+            (Backoff::default(), Backoff::default(), Some(peer));
     }
 
     pub fn clear_overload(&mut self) {
@@ -313,6 +321,10 @@ impl RequestScheduler {
         if is_first || sources.all.is_empty() {
             (self.regular, self.far, self.urgent_attempt_count) = Default::default();
             self.overload.is_overloaded &= !sources.all.is_empty();
+        }
+        if let Some(source) = self.next_source.take().filter(|it| sources.all.contains(it)) {
+            let is_near = sources.near.contains(&source);
+            return Some((source, if is_near { RequestKind::Regular } else { RequestKind::Far }));
         }
         let slow_count = self.regular.slow_request_count();
         // The near peers would have the same updates only later.

@@ -267,6 +267,9 @@ impl Leader {
             ControlFlow::Break(change) => {
                 let is_useful = self.step.cut_version() != cut_version;
                 self.catch_up.cut_sync.handle_update(self.step.now_ms(), is_useful);
+                self.aggregation
+                    .rejoin
+                    .handle_update(self.step.now_ms(), change.merged_payers.len());
                 self.handle_cut_change(change)
             }
         }
