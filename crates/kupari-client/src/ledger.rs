@@ -18,9 +18,10 @@ use kupari_types::ledger::api::{
 };
 use kupari_types::ledger::{
     AccountStatus, Block, FormatVersion, HeadCollector, HeightAnswer, LedgerSigned,
-    LedgerStatement, LedgerUpdate, LedgerView, LightList, LightQuery, LightRecord, LightView,
-    OwnerStatus, SettledHead, SettledHeadQuery, Settlement, SettlementList, SignedCut,
-    SignedTransaction, StatusAnswer, TimeAnswer, Transaction, UpdateAnswer, UpdateQuery,
+    LedgerStatement, LedgerTimestamp, LedgerUpdate, LedgerView, LightList, LightQuery, LightRecord,
+    LightView, OwnerStatus, SettledHead, SettledHeadQuery, Settlement, SettlementList, SignedCut,
+    SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery, Transaction, UpdateAnswer,
+    UpdateQuery,
 };
 use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
@@ -345,6 +346,18 @@ impl LedgerClient {
             Err(LedgerError::Refused(problem)) if problem.code == "not_found" => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns the ledger's verified timestamp of `root`, with its signature.
+    pub async fn fetch_timestamp(
+        &self,
+        root: Digest,
+    ) -> Result<LedgerSigned<LedgerTimestamp>, LedgerError> {
+        let request =
+            self.connection.create_get_request("timestamp").query(&TimestampQuery { root });
+        let (status, body) = self.connection.send_request(request).await?;
+        let timestamp: LedgerTimestamp = self.verify_statement(status, &body)?;
+        decode(&body).ok().filter(|_| timestamp.root == root).ok_or(LedgerError::Malformed(status))
     }
 
     /// Returns `GET /v1/accounts`, which is not signed.

@@ -37,8 +37,8 @@ use kupari_types::ledger::api::{
     DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, OwnerStatus,
-    StatusAnswer, TimeAnswer,
+    BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, LedgerTimestamp,
+    OwnerStatus, StatusAnswer, TimeAnswer, TimestampQuery,
 };
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -128,6 +128,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/transactions/{id}", get(get_transaction));
     Router::new()
         .route("/v1/settled-head", get(get_settled_head))
+        .route("/v1/timestamp", get(get_timestamp))
         .route("/v1/accounts", get(get_accounts))
         .route("/v1/view", get(get_view))
         .route("/v1/updates", post(updates::get_update))
@@ -209,6 +210,16 @@ async fn get_time(
 ) -> Result<Response, ApiError> {
     let (nonce, unix_ms) = (query?.nonce, crate::clock::Reading::read_system_clock().unix_ms);
     Ok(create_signed_response(&server.shared, TimeAnswer { nonce, unix_ms }))
+}
+
+async fn get_timestamp(
+    State(server): ServerState,
+    query: Result<Query<TimestampQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    // A replaced ledger may not know that an epoch has expired.
+    let (root, publication) = (query?.root, server.confirm_publication().await?);
+    let first_bonded_epoch = publication.view.governance.first_bonded_epoch;
+    Ok(create_signed_response(&server.shared, LedgerTimestamp { root, first_bonded_epoch }))
 }
 
 async fn get_accounts(State(server): ServerState) -> impl IntoResponse {

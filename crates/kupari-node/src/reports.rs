@@ -24,6 +24,9 @@ use std::time::{Duration, Instant};
 
 use kupari_client::LedgerClient;
 use kupari_protocol::history::HistoryPosition;
+use kupari_protocol::history::timestamps::{CHUNK_BYTES, TimestampedChunk};
+use kupari_types::Certificate;
+use kupari_types::ledger::TimestampProof;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -165,6 +168,19 @@ impl Reports {
             drop(guard);
             self.extend_index(end.offset)?;
         }
+    }
+
+    /// Returns the unverified proof for `certificate`, if it is in `chunk`. Blocks.
+    pub fn create_timestamp_proof(
+        &self,
+        chunk: TimestampedChunk,
+        certificate: &Certificate,
+    ) -> Result<Option<TimestampProof>, ReportError> {
+        if !self.history.has_checksum_at(chunk.end)? {
+            return Err(ReportError::HistoryBehind);
+        }
+        let mut scanner = self.history.create_scanner(CHUNK_BYTES);
+        Ok(chunk.create_proof(certificate, |position| scanner.read_entry(position.offset))?)
     }
 
     /// Indexes at most one step of the history below `end_offset`.

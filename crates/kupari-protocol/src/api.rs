@@ -103,6 +103,8 @@ pub enum Response {
     Tokens(Option<TokenList>),
     LimitErrors(Vec<Option<PaymentError>>),
     AncestorProof(Option<Box<kupari_types::AncestorProof>>),
+    HistoryPosition(crate::history::HistoryPosition),
+    TimestampedChunk(Option<Box<crate::history::timestamps::TimestampedChunk>>),
 }
 
 /// Why a [`Request`] failed as a whole.

@@ -17,6 +17,7 @@ mod record;
 pub(crate) mod refunds;
 mod sent;
 mod sink;
+pub mod timestamps;
 pub(crate) mod totals;
 
 use std::collections::HashMap;

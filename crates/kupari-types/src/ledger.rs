@@ -12,6 +12,7 @@ mod owner;
 mod settled_head;
 mod settlement;
 mod signed;
+mod timestamp;
 mod update;
 mod upgrade;
 pub mod v1;
@@ -50,6 +51,7 @@ pub use self::settlement::{
 pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer, TimeAnswer,
 };
+pub use self::timestamp::{LedgerTimestamp, TimestampProof, TimestampQuery};
 pub use self::update::{
     AcceptedHeads, HeadCollector, LedgerUpdate, ObservedView, SealedRows, SignedCut, SignedView,
     UpdateAnswer, UpdateQuery,

@@ -182,7 +182,7 @@ impl Receipt {
     }
 
     /// Returns whether `roster` lists a signer of the certificate as unbonded. Such a key may complete the
-    /// certificate of a header that was never saved, so only a path to a head of the ledger proves the receipt.
+    /// certificate of a header that was never saved, so only a timestamp or a path to a head of the ledger proves the receipt.
     pub fn has_unbonded_signer(&self, roster: &Roster) -> bool {
         self.certified.certificate.signers.iter().any(|signer| roster.is_unbonded(signer))
     }

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """Receipts stay valid after a change of the committee, and verify offline (docs/treasury.md, "Receipts").
 
 m3 pays m0, and the payment settles. m3 leaves, and stops its nodes once it is out of the committee, as the manual allows.

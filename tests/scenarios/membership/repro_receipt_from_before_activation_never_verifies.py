@@ -59,7 +59,8 @@ def reproduce_bug():
         require_value(wait_until(lambda: network.get_account(leaver)["bond_minor"] == "0", 90, 0.5), "the bond returns")
 
         def is_refused_without_path():
-            receipt = {key: value for key, value in export_receipt(new_sequence).items() if key != "settlement"}
+            proof_keys = ("settlement", "timestamp_proof")
+            receipt = {key: value for key, value in export_receipt(new_sequence).items() if key not in proof_keys}
             return "no ancestor path" in verify_receipt(receipt).stderr
 
         if not wait_until(is_refused_without_path, 30, 0.5):

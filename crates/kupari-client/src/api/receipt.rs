@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{LedgerSigned, LightList};
+use kupari_types::ledger::{LedgerSigned, LightList, TimestampProof};
 use kupari_types::{Currency, Membership, Receipt, Roster};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
@@ -49,6 +49,11 @@ pub struct ReceiptDocument {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub settlement: Option<ReceiptSettlement>,
+    /// The ledger's proof that the certificate existed while all of its signers had a bond, in Base64. A node adds it
+    /// after a handover has retired the certificate's epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub timestamp_proof: Option<String>,
 }
 
 /// Rejects unknown keys, which a reader of a valid receipt would take as proven.
@@ -135,7 +140,20 @@ impl ReceiptDocument {
                 .filter(|details| *details != RemittanceDetails::default()),
             proof: BASE64_STANDARD.encode(encode_proof(receipt, membership.roster())),
             settlement: None,
+            timestamp_proof: None,
         })
+    }
+
+    /// Adds `proof`, if it is valid for `receipt`, which this document describes.
+    pub fn add_timestamp_proof(
+        &mut self,
+        membership: &Membership,
+        receipt: &Receipt,
+        proof: &TimestampProof,
+    ) {
+        if proof.verify(membership, &receipt.certified.certificate) {
+            self.timestamp_proof = Some(BASE64_STANDARD.encode(encode(proof)));
+        }
     }
 
     /// Checks that the `json` that this was parsed from has nothing that parsing discards, such as an
@@ -202,6 +220,12 @@ impl ReceiptDocument {
         let (receipt, ..) = self.split_proof()?;
         let expected = Self::describe_payment(membership, &receipt, self.sequence)
             .ok_or(Mismatch("sequence"))?;
+        let is_valid_timestamp = |text: &String| {
+            let proof = BASE64_STANDARD.decode(text).ok().and_then(|bytes| decode(&bytes).ok());
+            proof.is_some_and(|it: TimestampProof| {
+                it.verify(membership, &receipt.certified.certificate)
+            })
+        };
         let checks = [
             (self.network_id == expected.network_id, OtherNetwork),
             (self.payer == expected.payer, Mismatch("payer")),
@@ -214,6 +238,10 @@ impl ReceiptDocument {
             (
                 self.settlement.as_ref().is_none_or(|it| it.verify(membership, &receipt)),
                 Mismatch("settlement"),
+            ),
+            (
+                self.timestamp_proof.as_ref().is_none_or(is_valid_timestamp),
+                Mismatch("timestamp_proof"),
             ),
         ];
         checks

@@ -6,6 +6,7 @@ use crate::api::EventStart;
 #[cfg(doc)]
 use crate::api::*;
 use crate::formats::define_tagged_enum;
+use crate::history::timestamps::TimestampedRange;
 use crate::message::AncestorQuery;
 
 define_tagged_enum! {
@@ -37,5 +38,16 @@ define_tagged_enum! {
             /// The two headers.
             query: AncestorQuery,
         } = 139,
+        /// Answered with [`Response::HistoryPosition`], the start of the entries that have no timestamp.
+        GetTimestampedEnd = 140,
+        /// Adds the range that starts there to the history. Answered with [`Response::Done`].
+        AddTimestamp(Box<TimestampedRange>) = 141,
+        /// Answered with [`Response::TimestampedChunk`] for the answer to `GetReceipt`.
+        GetTimestampedChunk {
+            /// The payment's payer.
+            payer: AccountId,
+            /// The payment's sequence number.
+            sequence: u64,
+        } = 142,
     }
 }

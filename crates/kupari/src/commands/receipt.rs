@@ -46,7 +46,7 @@ enum Action {
         /// The network's genesis file.
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
-        /// Accept a receipt without an ancestor path, although one of its signers has got its bond back.
+        /// Accept a receipt without an ancestor path or a timestamp, although one of its signers has got its bond back.
         #[arg(long)]
         trust_former_members: bool,
     },
@@ -87,14 +87,15 @@ pub async fn run(args: Args) -> Result<()> {
             let name = receipt_file.display();
             let (has_unbonded_signer, needs_path) =
                 verify_document().with_context(|| format!("{name} is invalid"))?;
-            let has_path = document.settlement.as_ref().is_some_and(|it| it.ancestry_proven);
+            let has_ledger_proof = document.timestamp_proof.is_some()
+                || document.settlement.as_ref().is_some_and(|it| it.ancestry_proven);
             ensure!(
-                has_path || !needs_path || trust_former_members,
+                has_ledger_proof || !needs_path || trust_former_members,
                 "{name} is not proven: a signer of its certificate has got its bond back, and it has \
-                 no ancestor path to a settled head. Export it again while the payer's nodes run, or \
+                 no ancestor path to a settled head and no timestamp. Export it again, or \
                  pass --trust-former-members"
             );
-            if has_unbonded_signer && !has_path {
+            if has_unbonded_signer && !has_ledger_proof {
                 eprintln!("note: {name} relies on the key of a member that has got its bond back");
             }
             ("valid", document)
@@ -117,6 +118,7 @@ pub async fn run(args: Args) -> Result<()> {
         details,
         proof: _,
         settlement,
+        timestamp_proof,
     } = document;
     if args.json {
         let result = json!({
@@ -132,6 +134,7 @@ pub async fn run(args: Args) -> Result<()> {
             "details": details,
             "statement": settlement.as_ref().map(|settlement| settlement.statement),
             "ancestry_proven": settlement.as_ref().is_some_and(|it| it.ancestry_proven),
+            "timestamp_proven": timestamp_proof.is_some(),
             "settled_at": settlement.map(|it| format_timestamp(it.settled_at).to_string()),
         });
         println!("{result}");
@@ -152,6 +155,9 @@ pub async fn run(args: Args) -> Result<()> {
             if ancestry_proven {
                 println!("ancestry: proven by the ledger's signature alone");
             }
+        }
+        if timestamp_proof.is_some() {
+            println!("timestamp: certified while every signer had a bond");
         }
         println!("network: {network_id}");
     }

@@ -125,6 +125,7 @@ async fn receipt_with_an_unbonded_signer_needs_an_ancestor_path() {
             document.settlement.as_ref()?.ancestry_proven.then_some(document)
         })
         .await;
+        let document = ReceiptDocument { timestamp_proof: None, ..document };
         assert!(expect_success(verify_receipt(&document, &[]).await).contains("ancestry: proven"));
         let document = ReceiptDocument { settlement: None, ..document };
         assert!(expect_failure(verify_receipt(&document, &[]).await).contains("no ancestor path"));
