@@ -6,8 +6,12 @@
 
 **Cause.** Only a copy moves a certified batch to the history.
 
-**Fixed in part.** The balance now counts such a payment as spent once the ledger has accepted it, and has it in `unreported_minor`. The wrong `saved_minor` had made `survivor_defeats_a_stale_checkpoint_a_forged_one_and_an_early_close` fail now and then.
+**Fix.** A settled batch needs only one holder, once every other reachable member has missed a timeout. That is as many copies as a payee's acknowledgement leaves.
+If no member is connected, no second copy can exist. The payment then stays `pending`, but the statement has its amount as `undetailed`.
+The balance counts such a payment as spent once the ledger has accepted it, and has it in `unreported_minor`.
 
-**Not fixed.** Saving what a settlement covers would report an id as saved that no other member has, which is the loss that the rule removes. The statement should instead count certified batches. The rule stays, because the older bug lost ids for good, and this one ends with the outage.
+Saving whatever a settlement covers was rejected. It would report an id as saved that no other member has, which is the loss that the rule removes.
 
-**Tests.** The scenario `core/settled_payment_stays_pending`, an expected failure.
+**Cost.** Until its payee has fetched it, such an id has one copy instead of three. A payer that then loses its disks waits only 60 s for that holder.
+
+**Tests.** The scenario `core/settled_payment_stays_pending`, also with `--alone`, and `settled_payment_is_reported_once_one_member_has_its_id`.

@@ -1,11 +1,13 @@
-# open:
-"""A payer that loses its quorum between a certificate and its copies settles the payment, but cannot export that statement.
+# fixed:
+# fixed: --alone
+"""A payer that loses its quorum between a certificate and its copies settles the payment, and exports that statement.
 
-The payment stays `pending`, and `saved_minor` exceeds `settled_minor` although everything has settled.
+The payment is `settled` once the remaining member has its id. With --alone no other member remains, so it may stay `pending`.
 --control takes the same two members down after the payment is saved.
 """
 
 import signal
+import sys
 import time
 
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction, wait_until
@@ -30,6 +32,9 @@ def reproduce_bug():
         require_value(wait_until(has_received, 10, 0.01), "m2 receives its payment")
         network[2].kill()
         network[1].kill()
+        is_alone = "--alone" in sys.argv
+        if is_alone:
+            network[3].kill()
 
         statement = require_value(wait_until(lambda: find_statement(payer, 301), 25), "all payments settle")
         time.sleep(10)
@@ -37,7 +42,7 @@ def reproduce_bug():
         payment_status = payer.get_payment("second")[1]["status"]
         balance = payer.call_api("GET", "/v1/balance")[1]
         print_log(http_status, export.get("detail"), payment_status, balance)
-        if (http_status, payment_status, balance["saved_unsettled_minor"]) == (200, "settled", "0"):
+        if (http_status, balance["saved_unsettled_minor"]) == (200, "0") and (is_alone or payment_status == "settled"):
             return None
         return (
             f"10 s after its statement, the payment is {payment_status}, the export gets {http_status}, "

@@ -161,3 +161,28 @@ fn payments_to_an_offline_payee_wait_beyond_the_quota_and_no_others_do() -> Outc
     simulation.wait_for("the held payment", |simulation| simulation.is_reported_saved(index))?;
     simulation.finish()
 }
+
+#[test]
+fn settled_payment_is_reported_once_one_member_has_its_id() -> Outcome {
+    const HOLDER: AccountId = AccountId(5);
+    let mut simulation = start_network(create_single_node_config(7))?;
+    simulation
+        .set_filter(|from, _, message| from != PAYER || !matches!(message, PeerMessage::Feed(_)));
+    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    simulation.submit_payments(PAYER.index(), &[index]);
+    simulation.run_for(3_000)?;
+    [1, 2, 3].into_iter().for_each(|member| simulation.crash_member(AccountId(member)));
+    simulation.wait_for("the settlement", |simulation| {
+        let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref();
+        let ledger = process.unwrap().node.get_committed_state().ledger();
+        ledger.get_account(PAYER).settled_next_sequence
+            == simulation.checker.chains.cut().get_next_sequence(PAYER)
+    })?;
+    simulation.run_for(10_000)?;
+    assert!(!simulation.is_reported_saved(index));
+    simulation.set_filter(|_, to, message| to == HOLDER || !is_copy_request(message));
+    simulation.wait_for("the report", |simulation| simulation.is_reported_saved(index))?;
+    simulation.crash_member(PAYER);
+    (1..4).try_for_each(|member| simulation.start_member(AccountId(member)))?;
+    simulation.wipe_payer_and_recover_ids()
+}

@@ -2,6 +2,9 @@
 //!
 //! The nearest reachable successors get them first. A member that misses a timeout is passed over for a
 //! while, and each timeout doubles the number of further receivers, up to the whole committee.
+//!
+//! A member without a quorum can still settle, and may then reach too few holders. A settled batch therefore needs
+//! only one, like a payee's acknowledgement, once every other reachable member has missed a timeout.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,7 @@ const PENALTY_MS: u64 = 600_000;
 /// The least time before a member gets a transfer again. It would store it twice.
 const RESEND_DELAY_MS: u64 = 3_000;
 
+#[derive(Default)]
 struct Transfer {
     /// The first sequence number of the batch that the copies are from.
     first_sequence: u64,
@@ -35,6 +39,8 @@ struct Transfer {
     receivers: Vec<(AccountId, u64)>,
     /// The members that have missed their deadlines, with those.
     late_receivers: BTreeMap<AccountId, u64>,
+    /// The members that have ever missed a deadline, even if they are receivers again.
+    failed_receivers: MemberSet,
 }
 
 #[derive(Default)]
@@ -71,11 +77,8 @@ impl Transfers {
             // An answer to an earlier leader must not count.
             let nonce = self.next_nonce.get_or_insert_with(|| step.rng.random::<u64>() >> 1);
             *nonce += 1;
-            let (holders, receivers, late_receivers) = Default::default();
-            self.transfers.insert(
-                *nonce,
-                Transfer { first_sequence, copies: chunk, holders, receivers, late_receivers },
-            );
+            let transfer = Transfer { first_sequence, copies: chunk, ..Transfer::default() };
+            self.transfers.insert(*nonce, transfer);
         }
     }
 
@@ -97,7 +100,7 @@ impl Transfers {
     /// Ends the transfers that enough members have stored, and sends the others on. Returns the next deadline.
     pub fn advance(&mut self, step: &mut Step, timeout_ms: u64) -> u64 {
         let (copy_count, now_ms) = (get_copy_count(step), step.now_ms());
-        for (_, finished) in self.transfers.extract_if(.., |_, it| it.holders.len() >= copy_count) {
+        for (_, finished) in self.transfers.extract_if(.., |_, it| it.is_finished(step)) {
             self.active_bytes -= count_quota_bytes(&finished.copies);
         }
         let new_deadline_ms =
@@ -109,6 +112,7 @@ impl Transfers {
             };
             for (peer, _) in transfer.receivers.extract_if(.., is_late) {
                 transfer.late_receivers.insert(peer, now_ms);
+                transfer.failed_receivers.insert(peer);
                 self.penalties_ms.insert(peer, now_ms + PENALTY_MS);
             }
             let missing_count = copy_count - transfer.holders.len();
@@ -135,6 +139,19 @@ impl Transfers {
 }
 
 impl Transfer {
+    fn is_finished(&self, step: &Step) -> bool {
+        let is_candidate = |peer| {
+            step.peers.is_reachable(peer, step.now_ms())
+                && !self.holders.contains(peer)
+                && !self.failed_receivers.contains(peer)
+        };
+        self.holders.len() >= get_copy_count(step)
+            || !self.holders.is_empty()
+                && self.first_sequence
+                    < step.state().statements().get_settled_next_sequence(step.member)
+                && !iter_members_after(&step.membership, step.member).any(is_candidate)
+    }
+
     /// Returns the members that may get the transfer now, best first.
     fn select_receivers(
         &self,
