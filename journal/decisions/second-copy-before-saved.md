@@ -51,4 +51,4 @@ With its own seed it failed for waits of 0, 50 and 100% of an interval, and pass
 - A withdrawal has no copy, and metadata such as `listed_invoices` is in no receipt.
 - An acknowledged id is lost if its payee is dishonest, or both parties lose their disks before the payee has fetched it again.
 - A holder that leaves passes no copy on. The payer asks every former member that still runs.
-- A history never shrinks. A dishonest member can add 4 GiB per day to those of its eight successors, and 64 MiB to each other one.
+- A history never shrinks. With 300 members, a dishonest one can [add 62 MiB per day](../bugs/recovery/copies-fill-successors-histories.md) to each.

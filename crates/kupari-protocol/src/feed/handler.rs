@@ -60,6 +60,9 @@ impl Feed {
             FeedMessage::ReceiptCopiesAck(nonce) => {
                 self.receipt_replicator.handle_copies_ack(step, from, nonce)
             }
+            FeedMessage::ReceiptCopiesRefusal(nonce) => {
+                self.receipt_replicator.handle_copies_refusal(step, from, nonce)
+            }
             FeedMessage::ReceiptCopyQuery(query) => {
                 return Ok(Some(FeedJob::AnswerCopyQuery(query)));
             }

@@ -79,6 +79,8 @@ define_tagged_enum! {
         } = 132,
         /// Says that the sender has committed the `StoreReceiptCopies` with this nonce.
         ReceiptCopiesAck(u64) = 133,
+        /// Says that the sender's quota for the receiver has no room for the `StoreReceiptCopies` with this nonce.
+        ReceiptCopiesRefusal(u64) = 130,
         /// Asks for the sender's stored receipts, by payee and from a sequence number.
         ReceiptCopyQuery(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_MEMBER_COUNT>")] Vec<(AccountId, u64)>) = 134,
         /// Answers a `ReceiptCopyQuery` for its first payees.
@@ -111,6 +113,7 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptAck { .. } => ("receipt_ack", Control, LIFETIME_MS),
             Self::StoreReceiptCopies { .. } => ("store_receipt_copies", Bundles, LIFETIME_MS),
             Self::ReceiptCopiesAck(_) => ("receipt_copies_ack", Control, LIFETIME_MS),
+            Self::ReceiptCopiesRefusal(_) => ("receipt_copies_refusal", Control, LIFETIME_MS),
             Self::ReceiptCopyQuery(_) => ("receipt_copy_query", Control, LIFETIME_MS),
             Self::ReceiptCopyPages(_) => ("receipt_copy_pages", Repair, LIFETIME_MS),
             Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
@@ -135,7 +138,9 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptBackupQuery | Self::SealQuery { .. } | Self::AncestorQuery(_) => {
                 (0, Paced)
             }
-            Self::ReceiptAck { .. } | Self::ReceiptCopiesAck(_) => (0, Linear),
+            Self::ReceiptAck { .. } | Self::ReceiptCopiesAck(_) | Self::ReceiptCopiesRefusal(_) => {
+                (0, Linear)
+            }
             // Stored within the sender's quota.
             Self::StoreReceiptCopies { .. } => (MAX_PEER_MESSAGE_BYTES, Linear),
             Self::ReceiptCopyQuery(_) => (12 * MAX_MEMBER_COUNT, Paced),

@@ -1,6 +1,6 @@
 //! A payment is reported as saved only once another member has its id and texts.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use kupari_protocol::PeerMessage;
@@ -43,6 +43,10 @@ impl Simulation {
     /// Wipes [`PAYER`], and waits until it has the ids of its payments again.
     fn wipe_payer_and_recover_ids(&mut self) -> Outcome {
         self.restore_member(PAYER, DiskImage::default())?;
+        self.wait_for_payer_ids()
+    }
+
+    fn wait_for_payer_ids(&mut self) -> Outcome {
         self.wait_for("the payer's ids", |simulation| {
             let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref();
             let state = process.unwrap().node.get_committed_state();
@@ -185,4 +189,32 @@ fn settled_payment_is_reported_once_one_member_has_its_id() -> Outcome {
     simulation.crash_member(PAYER);
     (1..4).try_for_each(|member| simulation.start_member(AccountId(member)))?;
     simulation.wipe_payer_and_recover_ids()
+}
+
+#[test]
+fn copies_beyond_a_holders_quota_go_to_later_members_and_a_recovery_waits_for_those() -> Outcome {
+    let mut config = create_single_node_config(28);
+    (config.tuning.receipt_quota_bytes, config.tuning.details_timeout_ms) = (30_000, 3_000);
+    config.tuning.recent_bytes = 0;
+    let mut simulation = start_network(config)?;
+    let holders = Rc::new(RefCell::new(Vec::new()));
+    let acknowledging_holders = holders.clone();
+    simulation.set_filter(move |from, to, message| match message {
+        PeerMessage::Feed(FeedMessage::ReceiptCopiesAck(_)) => {
+            acknowledging_holders.borrow_mut().push(from);
+            true
+        }
+        PeerMessage::Feed(FeedMessage::StoreReceiptBackup(_)) => false,
+        _ => (from, to) != (PAYER, PAYEE) || !matches!(message, PeerMessage::Feed(_)),
+    });
+    // Each holder accepts a third of the payer's quota, which therefore outlasts the successors' shares.
+    while holders.take().iter().min().is_none_or(|holder| holder.0 < 8) {
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+    }
+    let last_holders = (8..14).map(AccountId);
+    last_holders.clone().for_each(|holder| simulation.crash_member(holder));
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.run_for(30_000)?;
+    last_holders.into_iter().try_for_each(|holder| simulation.start_member(holder))?;
+    simulation.wait_for_payer_ids()
 }

@@ -5,24 +5,31 @@ use std::io;
 
 use kupari_types::AccountId;
 
+use super::get_copy_count;
 use crate::feed::record::FeedRecord;
 use crate::history::ReceiptCopy;
 use crate::history::receipt_copies::read_copies;
 use crate::message::{CopyPage, FeedMessage, MAX_COPY_COUNT};
-use crate::payments::failure_backup::is_successor;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
 
 /// A copy counts as at least this size, which bounds their number. A receipt is larger.
 const MIN_COPY_BYTES: usize = 256;
-/// The quota of a payer whose successors have all failed is this many times smaller than its own.
-const FALLBACK_QUOTA_DIVISOR: u64 = 32;
+/// The other members together accept this multiple of the copies that a payer may send. The margin is for those
+/// that are dishonest or offline, and for the surplus copies after a timeout.
+const CAPACITY_FACTOR: u64 = 3;
 /// An answer ends with the page at which it reaches this size.
 const ANSWER_BYTES: usize = 1 << 20;
 
 /// Returns what `copies` cost of a quota.
 pub(super) fn count_quota_bytes(copies: &[ReceiptCopy]) -> usize {
     copies.iter().map(|copy| copy.ciphertext.len().max(MIN_COPY_BYTES)).sum()
+}
+
+/// Returns what each of `member_count` members accepts from a payer that sends `copy_count` copies of `payer_quota_bytes`.
+fn compute_holder_quota(payer_quota_bytes: u64, copy_count: usize, member_count: usize) -> u64 {
+    let holder_count = member_count.saturating_sub(1).max(1);
+    CAPACITY_FACTOR * payer_quota_bytes * copy_count.max(1) as u64 / holder_count as u64
 }
 
 #[derive(Default)]
@@ -32,7 +39,7 @@ pub(crate) struct CopyStore {
 }
 
 impl CopyStore {
-    /// Ignores the request if the quota of `payer` is used up. The payer then turns to other members.
+    /// Refuses the request if the quota of `payer` is used up. The payer then turns to other members.
     pub fn store_copies(
         &mut self,
         step: &mut Step,
@@ -46,16 +53,19 @@ impl CopyStore {
         let is_valid = |copy: &ReceiptCopy| step.membership.registry.is_payee(copy.payee);
         if !step.is_version_9_active()
             || step.is_backlogged()
-            || !quota.has_share(now_ms, 0)
             || copies.is_empty()
             || !copies.iter().all(is_valid)
         {
             return;
+        } else if !quota.has_share(now_ms, 0) {
+            return step.send(payer, FeedMessage::ReceiptCopiesRefusal(nonce));
         }
-        let quota_bytes = match is_successor(&step.membership, step.member, payer) {
-            true => 2 * step.tuning.receipt_quota_bytes,
-            false => step.tuning.receipt_quota_bytes / FALLBACK_QUOTA_DIVISOR,
-        };
+        let member_count = step.membership.committee.member_count();
+        let quota_bytes = compute_holder_quota(
+            step.tuning.receipt_quota_bytes,
+            get_copy_count(step),
+            member_count,
+        );
         quota.charge_bytes(now_ms, count_quota_bytes(&copies), quota_bytes);
         step.record(FeedRecord::StoreReceiptCopies { payer, copies, quota });
         self.pending_acks.push_back((step.state().receipt_copies().store_count, payer, nonce));
@@ -92,4 +102,19 @@ pub(crate) fn create_copy_pages(
         }
     }
     Ok(pages)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn holders_of_300_accept_62_mib_each_and_an_hour_of_20_offline_firms_together() {
+        let quota_bytes = compute_holder_quota(Tuning::default().receipt_quota_bytes, 3, 300);
+        assert!(quota_bytes <= 62 << 20);
+        // One payer makes all 6,000 payments/s, each with a receipt of its own, and 99 members store nothing.
+        let copy_bytes = 3 * (6_000 * 20 / 300) * 3_600 * 1_024;
+        assert!((299 - 99 - 20) * quota_bytes >= 2 * copy_bytes);
+    }
 }

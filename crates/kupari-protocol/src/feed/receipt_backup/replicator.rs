@@ -95,6 +95,12 @@ impl ReceiptReplicator {
         step.wake_at(0);
     }
 
+    pub fn handle_copies_refusal(&mut self, step: &mut Step, holder: AccountId, nonce: u64) {
+        self.transfers.handle_refusal(holder, nonce);
+        self.next_scan_ms = 0;
+        step.wake_at(0);
+    }
+
     pub fn handle_connected(&mut self, peer: AccountId) {
         self.transfers.handle_connected(peer);
         // It may have lost its disks.

@@ -1,6 +1,6 @@
 //! Sends encrypted receipts to other members until enough of them have stored each.
 //!
-//! The nearest reachable successors get them first. A member that misses a timeout is passed over for a
+//! The nearest reachable successors get them first. A member that refuses or misses a timeout is passed over for a
 //! while, and each timeout doubles the number of further receivers, up to the whole committee.
 //!
 //! A member without a quorum can still settle, and may then reach too few holders. A settled batch therefore needs
@@ -95,6 +95,12 @@ impl Transfers {
         {
             transfer.holders.insert(peer);
         }
+    }
+
+    /// Ends the wait for `peer`, whose quota is used up, as a timeout would.
+    pub fn handle_refusal(&mut self, peer: AccountId, nonce: u64) {
+        let receivers = self.transfers.get_mut(&nonce).into_iter().flat_map(|it| &mut it.receivers);
+        receivers.filter(|it| it.0 == peer).for_each(|(_, deadline_ms)| *deadline_ms = 0);
     }
 
     /// Ends the transfers that enough members have stored, and sends the others on. Returns the next deadline.
