@@ -48,7 +48,7 @@ With its own seed it failed for waits of 0, 50 and 100% of an interval, and pass
 
 ## What remains
 
-- A withdrawal has no copy, and metadata such as `listed_invoices` is in no receipt.
+- Metadata such as `listed_invoices` is in no receipt.
 - An acknowledged id is lost if its payee is dishonest, or both parties lose their disks before the payee has fetched it again.
 - A holder that leaves passes no copy on. The payer asks every former member that still runs.
 - A history never shrinks. With 300 members, a dishonest one can [add 62 MiB per day](../bugs/recovery/copies-fill-successors-histories.md) to each.

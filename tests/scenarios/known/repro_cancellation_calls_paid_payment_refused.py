@@ -8,7 +8,7 @@ from support.client_calls import *
 
 
 def reproduce_bug():
-    with create_cluster() as cluster:
+    with create_cluster().disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         node = cluster.members[0][0]
         response = node.submit_payment("withdrawal", "ledger", 40000, process_after=format_time(time.time() + 4))

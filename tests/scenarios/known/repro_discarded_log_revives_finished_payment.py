@@ -21,7 +21,7 @@ IS_RECONCILED = "--reconciled" in sys.argv
 
 
 def reproduce_bug() -> str | None:
-    with create_cluster(replica_count=2 if IS_RECONCILED else 1) as cluster:
+    with create_cluster(replica_count=2 if IS_RECONCILED else 1).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         node, payee = cluster.members[0][-1], cluster.members[2][0]
         # Fewer requests may cause only one snapshot, and the previous log then recreates the history.

@@ -8,7 +8,7 @@ from support.prelude import *
 
 
 def reproduce_bug():
-    with create_cluster() as cluster:
+    with create_cluster().disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         node = cluster.members[0][0]
         submit_saved_payment(node, "earlier", "member-1", 1)

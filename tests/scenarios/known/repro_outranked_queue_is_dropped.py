@@ -18,6 +18,8 @@ HAS_CONFLICT = not set(sys.argv[1:]) - {"--control"}
 
 def reproduce_bug() -> str | None:
     cluster = create_cluster(replica_count=3)
+    if IS_RECONCILED:
+        cluster.disable_receipt_backup()
     nodes = cluster.members[0]
     intact_node, restored_node = nodes[0], nodes[-1]
     start_with_faketime(cluster, intact_node, "+0" if IS_CONTROL else "+1h")

@@ -17,7 +17,7 @@ from support.prelude import *
 
 
 def reproduce_bug():
-    with create_cluster(replica_count=2 if "--pair" in sys.argv else 3) as cluster:
+    with create_cluster(replica_count=2 if "--pair" in sys.argv else 3).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         nodes, payee = cluster.members[0], "member-1" if "--payment" in sys.argv else "ledger"
         response = nodes[0].submit_payment("paid", payee, 700, process_after=format_time(time.time() + 6))

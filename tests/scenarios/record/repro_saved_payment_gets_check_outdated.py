@@ -73,7 +73,9 @@ def repeat_on_former_leaders(cluster, is_control):
 
 
 def reproduce_bug(is_control):
-    with Cluster([10**6] * 4, [3, 2, 2, 2], ["--block-interval", "500ms"], has_proxies=False) as cluster:
+    # Without a copy, the withdrawal's id stays forgotten.
+    settings = "receipt_backup_count = 0\n" if "--rollback" in sys.argv else ""
+    with Cluster([10**6] * 4, [3, 2, 2, 2], ["--block-interval", "500ms"], has_proxies=False, settings=settings) as cluster:
         responses = (repeat_after_rollback if "--rollback" in sys.argv else repeat_on_former_leaders)(cluster, is_control)
         print("repeats:", [(it.status, it.body.get("code") or it.body["status"], it.body.get("waiting_on")) for it in responses])
         if errors := [it.body for it in responses if it.status == 409]:

@@ -65,7 +65,7 @@ impl Checker {
             self.byzantine.len() + self.rolled_back.iter().filter(|&it| it != member).count();
         let copy_count = copy_count.min(self.membership.committee.quorum_size() - 1);
         require!(
-            !self.membership.registry.contains(payee)
+            payee.is_light()
                 || !self.is_intact(payee)
                 || faulty_count >= copy_count
                 || saved_sum + range.amount <= self.chains.cut().get_totals(member).get(payee),

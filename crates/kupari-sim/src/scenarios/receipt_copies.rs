@@ -218,3 +218,15 @@ fn copies_beyond_a_holders_quota_go_to_later_members_and_a_recovery_waits_for_th
     last_holders.into_iter().try_for_each(|holder| simulation.start_member(holder))?;
     simulation.wait_for_payer_ids()
 }
+
+#[test]
+fn id_of_a_withdrawal_survives_a_disk_loss() -> Outcome {
+    let mut simulation = start_network(create_single_node_config(7))?;
+    let ledger = simulation.membership.config.ledger_payee();
+    for payee in [ledger, PAYEE, ledger] {
+        simulation.pay_and_wait(PAYER, payee)?;
+    }
+    simulation.wipe_payer_and_recover_ids()?;
+    simulation.pay_and_wait(PAYER, ledger)?;
+    simulation.finish()
+}

@@ -7,7 +7,7 @@ use kupari_client::api::{
 };
 use kupari_devnet::{DevnetOptions, NodeId};
 
-use crate::harness::{Cluster, TIMEOUT, wait_until};
+use crate::harness::{Cluster, TIMEOUT, create_options, wait_until};
 use crate::retrying_load::RetryingLoad;
 use crate::scenario::{
     MEMBER, create_retry, create_uniform_options, read_feed, test_two_and_three_nodes,
@@ -219,10 +219,10 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
     cluster.run_under_retrying_load(scenario).await;
 }
 
-/// No counterparty knows a withdrawal's id, so its retry cannot be told from a new withdrawal.
+/// Without a copy, nobody else knows a withdrawal's id, so its retry cannot be told from a new withdrawal.
 #[tokio::test]
 async fn late_retry_of_an_unrecovered_payment_is_refused_until_it_is_reconciled() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
     let (client, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
     let withdraw = async |id: &str, amount| {
         let request =

@@ -12,7 +12,8 @@ use kupari_client::{NodeClient, TrustRoots, create_http_client};
 use kupari_devnet::NodeId;
 
 use crate::harness::{
-    Cluster, DEPOSIT, EXECUTABLE, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
+    Cluster, DEPOSIT, EXECUTABLE, TIMEOUT, create_options, expect_failure, expect_success,
+    run_kupari, wait_until,
 };
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
@@ -46,8 +47,9 @@ impl Operator {
             let blocks = text.split("```sh\n").skip(1);
             blocks.map(move |rest| (heading, rest.split_once("```").unwrap().0))
         });
-        let operator =
-            Self { cluster: Cluster::start(4).await, remaining_blocks: blocks.collect() };
+        // Without copies, a withdrawal's id is lost with the disks, and needs a reconciliation.
+        let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
+        let operator = Self { cluster, remaining_blocks: blocks.collect() };
         fs::write(operator.get_path("token"), operator.cluster.get_token(MEMBER)).unwrap();
         operator
     }

@@ -140,16 +140,13 @@ impl ReceiptReplicator {
         step.wake_at(self.next_scan_ms);
     }
 
-    /// Neither the ledger nor a light account is a peer, and a recovery fetches no receipt of theirs.
+    /// A recovery fetches no receipt of a light account. The ledger acknowledges nothing, so a withdrawal is copied at once.
     fn take_certified_batches(&mut self, step: &Step) {
         let certified = step.state().outbox().certified();
         let start =
             certified.partition_point(|it| it.batch.get_sequences().start < self.next_sequence);
         for batch in certified.range(start..).map(|it| it.batch.clone()) {
-            let rows = batch
-                .iter_rows()
-                .filter(|(payee, _)| step.membership.registry.contains(*payee))
-                .collect();
+            let rows = batch.iter_rows().filter(|(payee, _)| !payee.is_light()).collect();
             (self.next_sequence, self.next_scan_ms) = (batch.get_sequences().end, 0);
             self.batches.push_back(WaitingBatch { batch, rows, certified_ms: step.now_ms() });
         }
@@ -185,7 +182,8 @@ impl ReceiptReplicator {
                 {
                     return false;
                 }
-                let is_awaited = step.peers.is_reachable(*account, now_ms)
+                let is_awaited = step.membership.registry.contains(*account)
+                    && step.peers.is_reachable(*account, now_ms)
                     && payee.late_sequence <= payee.acknowledged.end;
                 if is_awaited && now_ms < deadline_ms {
                     self.next_scan_ms = self.next_scan_ms.min(deadline_ms);

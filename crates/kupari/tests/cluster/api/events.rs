@@ -9,7 +9,7 @@ use kupari_protocol::api::EVENT_BYTES;
 use reqwest::Response;
 
 use super::{FIRST_NODE, LONG_WAIT, create_request};
-use crate::harness::{Cluster, LEDGER, TIMEOUT, wait_until};
+use crate::harness::{Cluster, LEDGER, TIMEOUT, create_options, wait_until};
 
 fn get_received_sequence(event: &Event) -> u64 {
     match &event.data {
@@ -89,7 +89,7 @@ async fn stream_delivers_new_events_and_resumes_on_another_node() {
 
 #[tokio::test]
 async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disks() {
-    let cluster = Cluster::start(4).await;
+    let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
     let (client, mut consumer) = (cluster.create_client(0), FeedConsumer::default());
     let (mut balance_change, mut needs_resubmission) = (0, false);
     let mut read_until = async |event_type: &str| {
@@ -103,7 +103,7 @@ async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disk
         wait_until(event_type, poll_events).await;
         (balance_change, std::mem::take(&mut needs_resubmission))
     };
-    // The ledger keeps no ids, so these withdrawals return as one range.
+    // The ledger keeps no ids, and there are no copies, so these withdrawals return as one range.
     for (id, payer, payee, amount) in [("a", 0, LEDGER, 1), ("b", 0, LEDGER, 20), ("c", 2, 0, 300)]
     {
         cluster.pay(id, payer, payee, amount).await;
