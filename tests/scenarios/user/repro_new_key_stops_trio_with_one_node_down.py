@@ -1,37 +1,46 @@
-# open:
-"""A trio with one node down replaces its node key, and then cannot pay. The manual names that condition only for a pair.
+# fixed:
+# fixed: --pair
+# open: --frozen
+"""A trio with one node down must not stop paying because it replaces its node key. `rotate-keys` may refuse, and name the node.
 
---control keeps all three nodes running. The promise also holds if `rotate-keys` refuses or warns, and names the node.
+--pair uses two nodes. With --frozen the key is frozen first, so the command cannot refuse. --control keeps all nodes running.
 """
 
 import shutil
+import sys
 
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
 
+NODE_COUNT = 2 if "--pair" in sys.argv else 3
+IS_FROZEN = "--frozen" in sys.argv
+
 
 def reproduce_bug():
-    with Network(node_counts=(3, 1, 1, 1)) as network:
+    with Network(node_counts=(NODE_COUNT, 1, 1, 1)) as network:
         firm = network[0]
         firm.separate_owner_key()
-        running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:2]
+        running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:-1]
         if not IS_CONTROL:
-            firm.nodes[2].kill()
+            firm.nodes[-1].kill()
         firm.require_payment("before", "m1", 100)
 
         key_file = firm.directory / "new.key"
         network.generate_key(key_file)
+        if IS_FROZEN:
+            firm.require_owner_command("freeze")
         result = firm.run_owner_command("rotate-keys", "--new-key-file", key_file)
-        if "node 2" in result.stderr:
-            return None
-        require_value(result.returncode == 0, f"rotate-keys: {result.stderr}")
-        for node in running_nodes:
-            shutil.copy(key_file, node.directory / "member.key")
-            node.stop()
-            node.start()
+        if result.returncode == 0:
+            for node in running_nodes:
+                shutil.copy(key_file, node.directory / "member.key")
+                node.stop()
+                node.start()
+        else:
+            is_expected = not IS_FROZEN and not IS_CONTROL and f"node {NODE_COUNT - 1}" in result.stderr
+            require_value(is_expected, f"rotate-keys: {result.stderr}")
         if firm.pay("after", "m1", 100, timeout=30):
             return None
-        print_log([node.get_status().get("waiting_on") for node in running_nodes])
-        return "two of three nodes run with the new key, but the firm cannot pay after 60 blocks"
+        print_log(result.stderr, [node.get_status().get("waiting_on") for node in running_nodes])
+        return "all nodes but one run, and the firm cannot pay 60 blocks after rotate-keys"
 
 
 run_reproduction(reproduce_bug)

@@ -119,6 +119,18 @@ impl OwnerSession<'_> {
         read_key_file(&self.config.as_ref().context("there is no --config")?.key_file)
     }
 
+    /// Returns whether requests are written to a file instead of executed.
+    pub fn is_offline(&self) -> bool {
+        self.args.output.is_some()
+    }
+
+    /// Returns the configured node, if its key is or was one of the account's.
+    pub fn load_node(&self) -> Option<Setup> {
+        let public_key = self.read_node_keys().ok()?.get_public_key();
+        self.membership.registry.iter_signing_keys(self.account).find(|key| **key == public_key)?;
+        Setup::new(self.config.clone()?).ok()
+    }
+
     /// Adopts a node's roster in which the account has a later key than in `membership`, if there is one.
     pub async fn fetch_later_keys(&mut self) {
         let Some((config, keys)) = self.config.as_ref().zip(self.read_node_keys().ok()) else {
