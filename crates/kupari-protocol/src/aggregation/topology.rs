@@ -220,6 +220,20 @@ impl Topology {
         }
     }
 
+    /// Restores the earlier report of each peer that has been connected for too long to send none. Only this end
+    /// may have seen its link fail.
+    pub fn expire_absences(&mut self, step: &Step) {
+        let is_due = |&(&peer, &ms): &(&AccountId, &u64)| {
+            step.peers.is_connected(peer) && step.now_ms() >= ms + REJOIN_DURATION_MS
+        };
+        for peer in Vec::from_iter(self.absent.iter().filter(is_due).map(|(&peer, _)| peer)) {
+            if self.get_report(peer).is_some_and(|it| it.quality < LinkQuality::LowBandwidth) {
+                self.absent.remove(&peer);
+                self.good_count += usize::from(self.is_good(peer));
+            }
+        }
+    }
+
     fn is_good(&self, member: AccountId) -> bool {
         self.get_quality(member) == LinkQuality::Good && !self.absent.contains_key(&member)
     }
@@ -357,6 +371,25 @@ mod tests {
             assert!(!topology.takes_turns(members[0]) && !topology.has_spare_bandwidth(members[0]));
             topology.store_report(members[0], create_report(&[1; 6], quality)).unwrap();
             assert_eq!(topology.takes_turns(members[0]), expected);
+        }
+    }
+
+    #[test]
+    fn peer_that_has_not_noticed_a_failed_link_becomes_present_again() {
+        let mut step = Step::from_test_network(&kupari_types::testing::TestNetwork::new(4, 0));
+        let (mut topology, peers) = (Topology::new(4), [1, 2].map(AccountId));
+        for (peer, quality) in peers.into_iter().zip([LinkQuality::Good, LinkQuality::LowBandwidth])
+        {
+            step.peers.set_connected(peer, true);
+            topology.store_report(peer, create_report(&[1; 4], quality)).unwrap();
+            [false, true].into_iter().for_each(|it| topology.handle_peer_link(0, peer, it));
+        }
+        for (now_ms, expected) in
+            [(REJOIN_DURATION_MS - 1, [false; 2]), (REJOIN_DURATION_MS, [true, false])]
+        {
+            step.now.monotonic_ms = now_ms;
+            topology.expire_absences(&step);
+            assert_eq!(peers.map(|it| topology.takes_turns(it)), expected);
         }
     }
 

@@ -18,6 +18,7 @@ impl Leader {
         let round_trips =
             self.aggregation.ranking.topology.measure_round_trips(&self.step.membership.committee);
         self.aggregation.pacemaker.set_round_trips(round_trips);
+        self.aggregation.ranking.topology.expire_absences(&self.step);
         self.aggregation.attendance = None;
     }
 
