@@ -17,3 +17,4 @@ None.
 ## Tests
 
 The scenarios `clients/own_receipt_too_large_to_import` and `outside/exported_receipt_exceeds_import_limit`.
+With header format 3, the exported receipt has only 2 kB, so both had stopped reaching the limit. The first now also imports it padded to 8.6 MB.
