@@ -1,9 +1,11 @@
 # fixed:
 # fixed: --pair
 # open: --frozen
+# open: --pair --frozen
 """A trio with one node down must not stop paying because it replaces its node key. `rotate-keys` may refuse, and name the node.
 
---pair uses two nodes. With --frozen the key is frozen first, so the command cannot refuse. --control keeps all nodes running.
+--pair uses two nodes, whose sole writer must continue with the new key. With --frozen the node fails after a freeze, so the
+command cannot refuse, and a pair has no sole writer. --control keeps all nodes running.
 """
 
 import shutil
@@ -20,7 +22,7 @@ def reproduce_bug():
         firm = network[0]
         firm.separate_owner_key()
         running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:-1]
-        if not IS_CONTROL:
+        if not IS_CONTROL and not IS_FROZEN:
             firm.nodes[-1].kill()
         firm.require_payment("before", "m1", 100)
 
@@ -28,6 +30,8 @@ def reproduce_bug():
         network.generate_key(key_file)
         if IS_FROZEN:
             firm.require_owner_command("freeze")
+            if not IS_CONTROL:
+                firm.nodes[-1].kill()
         result = firm.run_owner_command("rotate-keys", "--new-key-file", key_file)
         if result.returncode == 0:
             for node in running_nodes:
@@ -35,7 +39,7 @@ def reproduce_bug():
                 node.stop()
                 node.start()
         else:
-            is_expected = not IS_FROZEN and not IS_CONTROL and f"node {NODE_COUNT - 1}" in result.stderr
+            is_expected = NODE_COUNT == 3 and not IS_FROZEN and not IS_CONTROL and "node 2" in result.stderr
             require_value(is_expected, f"rotate-keys: {result.stderr}")
         if firm.pay("after", "m1", 100, timeout=30):
             return None
