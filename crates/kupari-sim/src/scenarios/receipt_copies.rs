@@ -214,6 +214,8 @@ fn copies_beyond_a_holders_quota_go_to_later_members_and_a_recovery_waits_for_th
     let last_holders = (8..14).map(AccountId);
     last_holders.clone().for_each(|holder| simulation.crash_member(holder));
     simulation.restore_member(PAYER, DiskImage::default())?;
+    // The payee now answers that it lacks the ids.
+    simulation.network.filter = None;
     simulation.run_for(30_000)?;
     last_holders.into_iter().try_for_each(|holder| simulation.start_member(holder))?;
     simulation.wait_for_payer_ids()
