@@ -36,6 +36,10 @@ pub(super) const MAX_CALLS: usize = 2_048;
 pub(super) const MAX_BACKLOG_PAGES: usize = 2;
 /// A reader has a backlog if this much history follows its cursor.
 const BACKLOG_BYTES: u64 = 2 << 20;
+/// The large pages that are encoded at once. Each takes tens of milliseconds, so it has a thread of its own.
+pub(super) const MAX_ENCODING_THREADS: usize = 2;
+/// A page is large from this estimated size.
+const LARGE_PAGE_BYTES: usize = 256 << 10;
 const STREAM_PAGE_LIMIT: u32 = 1_000;
 /// The longest silence on a stream.
 const STREAM_WAIT_MS: u32 = 15_000;
@@ -78,6 +82,25 @@ struct Page {
     next_cursor: Cursor,
     /// Held until the events are encoded.
     _backlog_permit: Option<ThreadPermit>,
+}
+
+impl Page {
+    /// Returns the result of `encode`, which for a large page does not run on the API's threads.
+    async fn encode_with<T: Send + 'static>(
+        self,
+        api: &Arc<Api>,
+        encode: impl FnOnce(&Api, Self) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let mut byte_count = 0;
+        if self.events.iter().all(|event| {
+            byte_count += event.estimate_bytes();
+            byte_count < LARGE_PAGE_BYTES
+        }) {
+            return Ok(encode(api, self));
+        }
+        let (permit, api) = (api.encoding_threads.acquire_permit().await?, api.clone());
+        permit.run_blocking(move || encode(&api, self)).await
+    }
 }
 
 fn parse_start(field: &str, text: &str) -> Result<EventStart, ApiError> {
@@ -139,10 +162,13 @@ pub(super) async fn get_events(
     let after = parse_start("after", &parameters.after)?;
     let reservation = api.event_budget.reserve(limit as usize * EVENT_BYTES)?;
     let page = fetch_page(&api, after, limit, parameters.wait.0).await?;
-    Ok(reservation.into_json_response(&EventPage {
-        data: page.events.into_iter().map(|event| convert_event(&api.node, event)).collect(),
-        next_cursor: format_cursor(page.next_cursor),
-    }))
+    let create_response = |api: &Api, page: Page| {
+        reservation.into_json_response(&EventPage {
+            data: page.events.into_iter().map(|event| convert_event(&api.node, event)).collect(),
+            next_cursor: format_cursor(page.next_cursor),
+        })
+    };
+    page.encode_with(&api, create_response).await
 }
 
 /// Stream the event feed
@@ -233,19 +259,19 @@ impl Subscription {
     /// Ends the stream if it fails.
     async fn create_frames(&mut self, page: Page) -> Result<Vec<sse::Event>, ApiError> {
         let next_cursor = page.next_cursor;
-        let frames =
-            require_known_accounts(&self.api.node, async { self.convert_page(page) }).await?;
+        let frames = page.encode_with(&self.api, Self::convert_page);
+        let frames = require_known_accounts(&self.api.node, frames).await??;
         self.cursor = Some(next_cursor);
         Ok(frames)
     }
 
-    fn convert_page(&self, page: Page) -> Vec<sse::Event> {
+    fn convert_page(api: &Api, page: Page) -> Vec<sse::Event> {
         if page.events.is_empty() {
             // A frame without data is not dispatched. It keeps the connection alive, and gives a
             // client that started at `latest` a cursor to reconnect with.
             return vec![sse::Event::default().id(format_cursor(page.next_cursor))];
         }
-        let events = page.events.into_iter().map(|event| convert_event(&self.api.node, event));
+        let events = page.events.into_iter().map(|event| convert_event(&api.node, event));
         events.map(|event| create_frame(event.data.get_type(), &event).id(&event.cursor)).collect()
     }
 }

@@ -1,7 +1,11 @@
 //! Reads the history as a feed of events.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
 use kupari_types::Transfer;
 
@@ -10,9 +14,10 @@ use super::totals::{FeedTotals, TotalsScan, iter_summands};
 use super::{HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
 use crate::api::{Cursor, EVENT_BYTES, Event, EventBody, RequestError};
 
-/// These bound the time of one [`EventReader::read_page`], during which the leader does nothing else.
+/// These bound the time of one step, during which the leader does nothing else. The stored size of an entry
+/// does not, because similar payments take a few bytes each.
 const MAX_ENTRIES_WITHOUT_EVENTS: usize = 2_048;
-const MAX_SCAN_STEP_BYTES: u64 = 512 << 10;
+const MAX_STEP_PAYMENTS: usize = 4_096;
 /// A reader that is further from a checkpoint than this waits until an upgrade has written one.
 const MAX_UNCHECKPOINTED_BYTES: u64 = 64 << 20;
 /// The number of readers behind the end of the feed whose next page needs no scan.
@@ -36,14 +41,24 @@ impl PageQuery {
 /// Reads pages of events with their running totals.
 #[derive(Default)]
 pub(crate) struct EventReader {
-    /// The totals at the entries in which recent pages ended, oldest first.
-    cached_totals: VecDeque<(HistoryPosition, FeedTotals)>,
+    /// Oldest first.
+    cached_totals: VecDeque<CachedTotals>,
+    /// The payments in the entries that all readers have read in this step.
+    step_payment_count: usize,
+}
+
+/// The totals at an entry in which a recent page started or ended.
+struct CachedTotals {
+    position: HistoryPosition,
+    totals: FeedTotals,
+    /// Whether a page has started here. The totals then only serve further readers, and are evicted first.
+    is_used: bool,
 }
 
 impl EventReader {
     /// Returns up to `query.limit` events after the valid `cursor`. Their size is within [`EVENT_BYTES`]
     /// times that limit, unless the first alone exceeds it. After an empty page that ends before
-    /// `history` does, the caller repeats the call with the same `query`.
+    /// `history` does, the caller repeats the call with the same `query` in a later step.
     pub fn read_page(
         &mut self,
         history: &mut dyn HistoryStore,
@@ -55,9 +70,14 @@ impl EventReader {
         if start == history.get_end() {
             return Ok(Ok((Vec::new(), cursor)));
         }
-        let index = self.cached_totals.iter().position(|(position, _)| *position == start);
-        let mut totals = match index.and_then(|index| self.cached_totals.remove(index)) {
-            Some((_, totals)) => totals,
+        if !self.has_step_capacity() {
+            return Ok(Ok((Vec::new(), cursor)));
+        }
+        let mut totals = match self.cached_totals.iter_mut().find(|it| it.position == start) {
+            Some(cached) => {
+                cached.is_used = true;
+                cached.totals.clone()
+            }
             None => {
                 let mut scan = match query.scan.take().filter(|scan| scan.start == start) {
                     Some(scan) => scan,
@@ -67,27 +87,62 @@ impl EventReader {
                     let reason = "the totals of the events that an earlier version stored";
                     return Ok(Err(RequestError::NotReady(reason.to_owned())));
                 }
-                let read_entry = |start| history.read(start).map(Some);
-                let Some(totals) = scan.advance(MAX_SCAN_STEP_BYTES, read_entry)? else {
+                let read_entry = |start| {
+                    self.has_step_capacity().then(|| self.read_entry(history, start)).transpose()
+                };
+                let Some(totals) = scan.advance(MAX_UNCHECKPOINTED_BYTES, read_entry)? else {
                     query.scan = Some(scan);
                     return Ok(Ok((Vec::new(), cursor)));
                 };
+                self.cache_totals(CachedTotals {
+                    position: start,
+                    totals: totals.clone(),
+                    is_used: true,
+                });
                 totals
             }
         };
-        let (events, next_cursor) = read_events(history, cursor, query.limit, &mut totals)?;
-        if next_cursor.position != history.get_end() {
-            if self.cached_totals.len() == MAX_CACHED_TOTALS {
-                self.cached_totals.pop_front();
-            }
-            self.cached_totals.push_back((next_cursor.position, totals));
+        let (events, next_cursor) = read_events(self, history, cursor, query.limit, &mut totals)?;
+        let position = next_cursor.position;
+        if position != history.get_end() {
+            self.cache_totals(CachedTotals { position, totals, is_used: false });
         }
         Ok(Ok((events, next_cursor)))
+    }
+
+    /// Lets the readers read another [`MAX_STEP_PAYMENTS`].
+    pub fn start_step(&mut self) {
+        self.step_payment_count = 0;
+    }
+
+    /// Returns whether another page may begin in this step. Otherwise [`Self::read_page`] reads nothing.
+    pub fn has_step_capacity(&self) -> bool {
+        self.step_payment_count < MAX_STEP_PAYMENTS
+    }
+
+    fn read_entry(
+        &mut self,
+        history: &mut dyn HistoryStore,
+        start: HistoryPosition,
+    ) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)> {
+        let (entry, next_position) = history.read(start)?;
+        self.step_payment_count += iter_summands(&entry).count().max(1);
+        Ok((entry, next_position))
+    }
+
+    fn cache_totals(&mut self, new: CachedTotals) {
+        self.cached_totals.retain(|cached| cached.position != new.position);
+        if self.cached_totals.len() == MAX_CACHED_TOTALS {
+            let used_index = self.cached_totals.iter().position(|cached| cached.is_used);
+            self.cached_totals.remove(used_index.unwrap_or(0));
+        }
+        self.cached_totals.push_back(new);
     }
 }
 
 /// Moves `totals` from the position of `cursor` to that of the returned cursor.
 fn read_events(
+    reader: &mut EventReader,
     history: &mut dyn HistoryStore,
     mut cursor: Cursor,
     limit: usize,
@@ -95,7 +150,7 @@ fn read_events(
 ) -> io::Result<EventPage> {
     let (mut events, mut byte_count, mut skipped_count) = (Vec::new(), 0, 0);
     while cursor.position != history.get_end() && skipped_count < MAX_ENTRIES_WITHOUT_EVENTS {
-        let (entry, next_position) = history.read(cursor.position)?;
+        let (entry, next_position) = reader.read_entry(history, cursor.position)?;
         let skip_count = cursor.event_count.into();
         let mut summands = iter_summands(&entry);
         summands.by_ref().take(skip_count).for_each(|summand| _ = totals.add_summand(summand));
