@@ -65,10 +65,12 @@ pub fn fold_text(text: &str) -> String {
 /// in the result. For each separator between two digits, calls `on_separator` with the result so far
 /// and that separator. A text without letters or digits is only folded.
 fn join_characters(text: &str, mut on_separator: impl FnMut(&mut String, &str)) -> String {
-    let folded = fold_text(text);
+    // ASCII letters are folded as they are copied, which saves an allocation.
+    let is_ascii = text.is_ascii();
+    let folded = if is_ascii { Cow::Borrowed(text) } else { fold_text(text).into() };
     let is_significant = |character: char| character.is_alphanumeric() && character != '0';
     let Some(start) = folded.find(is_significant) else {
-        return if folded.contains('0') { "0".to_owned() } else { folded };
+        return if folded.contains('0') { "0".to_owned() } else { folded.into_owned() };
     };
     let ends_with_digit = |text: &str| text.as_bytes().last().is_some_and(u8::is_ascii_digit);
     let significant = &folded[start..];
@@ -82,7 +84,7 @@ fn join_characters(text: &str, mut on_separator: impl FnMut(&mut String, &str)) 
                 joined.pop();
             }
         }
-        joined.push(character);
+        joined.push(if is_ascii { character.to_ascii_lowercase() } else { character });
         separator_start = index + character.len_utf8();
     }
     joined
@@ -115,17 +117,24 @@ pub struct PunctuationMask(u64);
 impl PunctuationMask {
     /// Returns the mask of `text`.
     pub fn from_text(text: &str) -> Self {
-        let mut mask = 0;
-        join_characters(text, |joined, separator| {
-            mask |= u64::from(!separator.trim().is_empty()) << (joined.len() % 64);
-        });
-        Self(mask)
+        simplify_with_mask(text).1.unwrap_or_default()
     }
 
     /// Returns whether omitting punctuation can turn one mask into the other.
     pub fn is_compatible(self, other: Self) -> bool {
         [self.0, other.0].contains(&(self.0 & other.0))
     }
+}
+
+/// Returns the [`simplify_text`] of `text`, and its mask if anything separates two digits. Without a
+/// mask, [`separate_numbers`] returns the same text.
+pub fn simplify_with_mask(text: &str) -> (String, Option<PunctuationMask>) {
+    let mut mask = None;
+    let joined = join_characters(text, |joined, separator| {
+        let PunctuationMask(bits) = mask.get_or_insert_default();
+        *bits |= u64::from(!separator.trim().is_empty()) << (joined.len() % 64);
+    });
+    (joined, mask)
 }
 
 /// Returns whether one text may be the other, retyped. This is not transitive: `2027-1-12` and

@@ -20,9 +20,9 @@ use std::hash::{BuildHasher, RandomState};
 
 use borsh::BorshSerialize;
 use kupari_client::api::{DuplicateCriterion as Criterion, PaymentStatus};
-use kupari_types::encoding::encode;
-use kupari_types::text::{PunctuationMask, separate_numbers, simplify_text};
+use kupari_types::text::{PunctuationMask, separate_numbers, simplify_text, simplify_with_mask};
 use kupari_types::{AccountId, Remittance};
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::date_format::list_date_traits;
@@ -42,6 +42,9 @@ const CONTENT_WINDOW_MS: u64 = 35 * 24 * 60 * 60 * 1_000;
 const SERIES_CHAR_COUNT: usize = 3;
 /// The first of these in an id without letters is that id's format.
 const ID_SEPARATORS: [u8; 3] = *b"-./";
+/// Initial capacities, which suffice for a payment with an invoice and a reference.
+const USUAL_PROBE_COUNT: usize = 32;
+const USUAL_PROPERTY_BYTES: usize = 128;
 
 /// What the rule reads of a payment.
 #[derive(Clone, Copy, Debug)]
@@ -267,12 +270,20 @@ struct Collector<'a> {
     side: Side,
     scope: Scope,
     probes: Vec<Probe>,
+    /// The input of the latest hash.
+    buffer: Vec<u8>,
 }
 
 impl<'a> Collector<'a> {
     fn new(payment: &PaymentFields<'a>, side: Side, scope: Scope) -> Self {
         let payment = PaymentFields { texts: payment.texts.map(strip_zero_fraction), ..*payment };
-        Self { payment, side, scope, probes: Vec::new() }
+        Self { payment, side, scope, probes: Vec::new(), buffer: Vec::new() }
+    }
+
+    fn compute_hash(&mut self, input: impl BorshSerialize) -> u64 {
+        self.buffer.clear();
+        input.serialize(&mut self.buffer).expect("a Vec grows");
+        xxh3_64(&self.buffer)
     }
 
     fn collect(payment: &PaymentFields<'a>, side: Side, scope: Scope) -> Vec<Probe> {
@@ -282,6 +293,8 @@ impl<'a> Collector<'a> {
     }
 
     fn add_all(&mut self) {
+        self.probes.reserve(USUAL_PROBE_COUNT);
+        self.buffer.reserve(USUAL_PROPERTY_BYTES);
         let [reference, _, invoice, shipment, leg] = self.payment.texts;
         let [shipment, leg] = [shipment, leg].map(simplify_text);
         self.add_invoices(&extract_invoices(self.payment.texts));
@@ -354,10 +367,10 @@ impl<'a> Collector<'a> {
             Side::Record => &[own_evidence],
             Side::Probe => own_evidence.list_matches(),
         };
-        for (text, mask) in iter_forms(number) {
+        for (text, mask) in list_forms(number) {
             for &evidence in evidence_list {
                 let property = Property::Invoice(evidence, &text);
-                let hash = xxh3_64(&encode(&(self.payment.payee, property)));
+                let hash = self.compute_hash((self.payment.payee, property));
                 let fingerprint = Fingerprint::new(hash, mask, self.payment.refunded_sequence);
                 let criterion = Criterion::Invoice;
                 self.probes.push(Probe { criterion, fingerprint, has_age_limit: false });
@@ -367,8 +380,9 @@ impl<'a> Collector<'a> {
 
     /// `label` may be an invoice number, or contain one.
     fn add_label(&mut self, own_source: Source, label: &str) {
-        let forms = Vec::from_iter(iter_forms(label));
-        let numbers = list_numbers(own_source, label);
+        let forms = list_forms(label);
+        let numbers = list_numbers(own_source, label).into_iter();
+        let numbers = Vec::from_iter(numbers.map(|(series, number)| (series, list_forms(number))));
         for source in [Source::Invoice, Source::BareReference, Source::Reference, Source::Id] {
             let (text_criterion, number_criterion) = match self.side {
                 Side::Probe => select_criteria(own_source, source, self.scope),
@@ -388,20 +402,26 @@ impl<'a> Collector<'a> {
         }
     }
 
-    fn add_numbers(&mut self, criterion: Criterion, source: Source, numbers: &[(String, &str)]) {
-        for (series, number) in numbers {
+    fn add_numbers(&mut self, criterion: Criterion, source: Source, numbers: &[(String, Forms)]) {
+        for (series, forms) in numbers {
             for series in self.list_values(series) {
-                self.add_number(criterion, source, series, number);
+                self.add_number(criterion, source, series, forms);
             }
         }
     }
 
-    fn add_number(&mut self, criterion: Criterion, source: Source, series: Optional, number: &str) {
-        for (number, mask) in iter_forms(number) {
+    fn add_number(
+        &mut self,
+        criterion: Criterion,
+        source: Source,
+        series: Optional,
+        forms: &Forms,
+    ) {
+        for (number, mask) in forms {
             self.add_masked_property(
                 criterion,
-                &Property::Number { source, series, number: &number },
-                mask,
+                &Property::Number { source, series, number },
+                *mask,
             );
         }
     }
@@ -413,7 +433,7 @@ impl<'a> Collector<'a> {
             (Side::Probe, false) | (Side::Record, true) => &[false],
             (Side::Record, false) => &[true],
         };
-        for (text, mask) in iter_forms(reference) {
+        for (text, mask) in list_forms(reference) {
             for (shipment, leg) in self.list_value_pairs(shipment, leg) {
                 for &has_invoice in invoice_states {
                     let property = Property::Reference { text: &text, has_invoice, shipment, leg };
@@ -542,7 +562,7 @@ impl<'a> Collector<'a> {
         property: &Property,
         mask: PunctuationMask,
     ) {
-        let hash = xxh3_64(&encode(&(self.payment.payee, property, self.payment.amount)));
+        let hash = self.compute_hash((self.payment.payee, property, self.payment.amount));
         let mask = if self.scope == Scope::History { PunctuationMask::default() } else { mask };
         let has_age_limit =
             matches!(property, Property::Content { .. } | Property::IdFormat { .. });
@@ -554,12 +574,12 @@ impl<'a> Collector<'a> {
     }
 
     /// The values of the two sides intersect unless both have a `text`, and those differ.
-    fn list_values<'t>(&self, text: &'t str) -> Vec<Optional<'t>> {
+    fn list_values<'t>(&self, text: &'t str) -> SmallVec<[Optional<'t>; 2]> {
         match (self.side, text) {
-            (Side::Record, "") => vec![Optional::Absent],
-            (Side::Record, _) => vec![Optional::Equal(text), Optional::Present],
-            (Side::Probe, "") => vec![Optional::Absent, Optional::Present],
-            (Side::Probe, _) => vec![Optional::Equal(text), Optional::Absent],
+            (Side::Record, "") => smallvec![Optional::Absent],
+            (Side::Record, _) => smallvec![Optional::Equal(text), Optional::Present],
+            (Side::Probe, "") => smallvec![Optional::Absent, Optional::Present],
+            (Side::Probe, _) => smallvec![Optional::Equal(text), Optional::Absent],
         }
     }
 
@@ -567,7 +587,7 @@ impl<'a> Collector<'a> {
         &self,
         left: &'t str,
         right: &'t str,
-    ) -> Vec<(Optional<'t>, Optional<'t>)> {
+    ) -> SmallVec<[(Optional<'t>, Optional<'t>); 4]> {
         let pair_with = |left| self.list_values(right).into_iter().map(move |right| (left, right));
         self.list_values(left).into_iter().flat_map(pair_with).collect()
     }
@@ -609,12 +629,11 @@ fn list_numbers(source: Source, label: &str) -> Vec<(String, &str)> {
     numbers
 }
 
-/// Iterates over the forms of `text` that [`kupari_types::text::is_same_identifier`] compares.
-fn iter_forms(text: &str) -> impl Iterator<Item = (String, PunctuationMask)> + use<> {
-    let joined = simplify_text(text);
-    let separated = Some(separate_numbers(text)).filter(|separated| *separated != joined);
-    // Without a separator between two digits, the mask is empty.
-    let mask = separated.as_ref().map(|_| PunctuationMask::from_text(text)).unwrap_or_default();
-    let separated = separated.map(|separated| (separated, PunctuationMask::default()));
-    separated.into_iter().chain([(joined, mask)])
+/// The forms of a text that [`kupari_types::text::is_same_identifier`] compares.
+type Forms = SmallVec<[(String, PunctuationMask); 2]>;
+
+fn list_forms(text: &str) -> Forms {
+    let (joined, mask) = simplify_with_mask(text);
+    let separated = mask.map(|_| (separate_numbers(text), PunctuationMask::default()));
+    separated.into_iter().chain([(joined, mask.unwrap_or_default())]).collect()
 }

@@ -55,8 +55,9 @@ impl<T> Default for FingerprintMap<T> {
 
 impl FromIterator<Fingerprint> for FingerprintMap<()> {
     fn from_iter<I: IntoIterator<Item = Fingerprint>>(fingerprints: I) -> Self {
-        let mut map = Self::default();
-        fingerprints.into_iter().for_each(|fingerprint| map.insert(fingerprint, ()));
+        let fingerprints = fingerprints.into_iter();
+        let mut map = Self(HashMap::with_capacity(fingerprints.size_hint().0));
+        fingerprints.for_each(|fingerprint| map.insert(fingerprint, ()));
         map
     }
 }

@@ -455,3 +455,35 @@ fn truck_and_day_identifiers_are_distinct_in_one_file() {
         assert_eq!(duplicates, HashMap::new(), "{field}");
     }
 }
+
+/// Stored search indexes have these hashes. If the digest changes, the index needs a new version.
+#[test]
+fn fingerprints_of_generated_payments_are_stable() {
+    let tokens = [
+        "Invoices", "No.", "Ä", "INV", "1", "20", "99", "0", " ", " ", ",", "/", "-", ".", "x",
+        "2027",
+    ];
+    let create_text = |seed: u64| {
+        let hash = xxh3_64(&seed.to_le_bytes());
+        let indexes = 0..(hash >> 60).saturating_sub(5);
+        String::from_iter(indexes.map(|index| tokens[(hash >> (4 * index)) as usize & 15]))
+    };
+    let mut digest = 0;
+    for seed in 0..20_000 {
+        let [id, texts @ ..] = [0, 1, 2, 3, 4, 5].map(|index| create_text(6 * seed + index));
+        let texts = texts.each_ref().map(String::as_str);
+        let payment = PaymentFields {
+            payee: AccountId(1),
+            amount: 100,
+            id: &id,
+            texts,
+            refunded_sequence: None,
+        };
+        let recorded = payment.list_fingerprints(&BTreeMap::new(), PaymentStatus::Saved, true);
+        let probed =
+            payment.list_probes(&Criterion::ALL).into_iter().map(|probe| probe.fingerprint);
+        let fingerprints = Vec::from_iter(recorded.into_iter().chain(probed));
+        digest = xxh3_64(format!("{digest}{fingerprints:?}").as_bytes());
+    }
+    assert_eq!(digest, 0x6223571ccbebe6a7);
+}
