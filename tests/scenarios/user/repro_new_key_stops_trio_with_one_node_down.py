@@ -13,12 +13,12 @@ import sys
 
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
 
-NODE_COUNT = 2 if "--pair" in sys.argv else 3
+REPLICA_COUNT = 2 if "--pair" in sys.argv else 3
 IS_FROZEN = "--frozen" in sys.argv
 
 
 def reproduce_bug():
-    with Network(node_counts=(NODE_COUNT, 1, 1, 1)) as network:
+    with Network(node_counts=(REPLICA_COUNT, 1, 1, 1)) as network:
         firm = network[0]
         firm.separate_owner_key()
         running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:-1]
@@ -39,7 +39,7 @@ def reproduce_bug():
                 node.stop()
                 node.start()
         else:
-            is_expected = NODE_COUNT == 3 and not IS_FROZEN and not IS_CONTROL and "node 2" in result.stderr
+            is_expected = REPLICA_COUNT == 3 and not IS_FROZEN and not IS_CONTROL and "node 2" in result.stderr
             require_value(is_expected, f"rotate-keys: {result.stderr}")
         if firm.pay("after", "m1", 100, timeout=30):
             return None
