@@ -23,11 +23,12 @@ A TCP keepalive after 2 s ends a long poll whose machine has rebooted.
 |---|---|---|
 | The slowest payment when a pair's leader pauses, ms | 2,037; 2,040; 3,040 | 1,163; 1,659; 2,436 |
 | The same in a trio | 1,150; 3,044; 3,175 | 1,153; 1,658; 3,098 |
+| A whole pair pauses for 4 s, and its leader again 60 ms later, each in a new network. The slowest payment that did not overlap the first pause, ms | 4,072; 3,665; 3,766 | 1,514; 1,579; 1,591 |
 | The benchmark's CPU time for 600,000 payments, s | 8.6; 7.3; 8.4 | 7.9; 7.9; 8.0 |
 | The same for 900,000, which saturates the ten cores | 8.8; 8.9; 9.3 | 9.3; 9.4; 9.3 |
 | The p99 of that run, ms | 2,455; 1,815; 1,638 | 2,798; 1,110; 5,207 |
 
-The pauses lasted 3 s and hit one network in turn. The times rise from run to run with both clients, probably because each pause lengthens the siblings' election timeout.
+The pauses of the first two rows lasted 3 s and hit one network in turn. The times rise from run to run with both clients, probably because each pause lengthens the siblings' election timeout.
 
 **Cost.** An idle long poll causes three probes per second, and each is a round among the member's nodes. A client in use reads each node's status every 5 s, which counts toward its rate limit.
 A node that stalls for 0.8 s now gets a call repeated. `kupari tokens create` then reports that the token may exist, as it does after a change of leader.
