@@ -17,8 +17,10 @@ use crate::storage::file::{
 pub(super) const LENGTH_BYTES: usize = size_of::<u32>();
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
-/// Appended frames are written once they add up to this.
+/// The log's thread writes appended frames once they add up to this.
 const BUFFER_BYTES: usize = 32 << 10;
+/// From this size on, an append writes them itself, which can block while the disk is slow.
+const MAX_BUFFER_BYTES: usize = 1 << 20;
 
 /// The size of each copy from the archive back to the file.
 const COPY_BYTES: u64 = 1 << 20;
@@ -29,13 +31,16 @@ const MAX_ENTRY_BYTES: usize = 64 << 20;
 /// An end that no frame reaches.
 pub(super) const UNKNOWN_END: HistoryPosition = HistoryPosition { offset: u64::MAX, checksum: 0 };
 
-/// The history file, shared between the core, which appends, and the log's thread, which syncs.
+/// The history file, shared between the core, which appends, and the log's thread, which writes and syncs.
 ///
 /// The bytes that the catalog covers are read from the archive, and are a hole in the file. A
 /// segment is durable before the catalog names it, and the catalog before the hole is punched.
 pub(in crate::storage) struct HistoryFile {
     file: DataFile,
+    /// Never locked during a system call, so that an append does not wait for the disk.
     buffer: Mutex<WriteBuffer>,
+    /// Locked, before `buffer`, by whoever changes the file's length or `buffer.offset`.
+    write_lock: Mutex<()>,
     /// Locked during each read of `file`, so that the hole never overtakes a reader.
     catalog: RwLock<Catalog>,
     catalog_path: PathBuf,
@@ -84,6 +89,7 @@ impl HistoryFile {
         Ok(Self {
             file,
             buffer,
+            write_lock: Mutex::default(),
             catalog: RwLock::new(catalog),
             catalog_path,
             failed_read: Mutex::default(),
@@ -144,22 +150,40 @@ impl HistoryFile {
         segment.read_with(|file| operation(file, segment.start_offset..segment.end_offset))
     }
 
-    fn flush_buffer(&self, buffer: &mut WriteBuffer) -> io::Result<()> {
-        if !buffer.bytes.is_empty() {
+    fn lock_writes(&self) -> MutexGuard<'_, ()> {
+        self.write_lock.lock().expect("no code panics while it holds write_lock")
+    }
+
+    /// Writes the frames that are appended so far, and keeps other writers out until the result is dropped.
+    fn flush_buffer(&self) -> io::Result<MutexGuard<'_, ()>> {
+        let write_guard = self.lock_writes();
+        let (offset, bytes) = {
+            let buffer = self.lock_buffer();
+            (buffer.offset, buffer.bytes.clone())
+        };
+        if !bytes.is_empty() {
             // The write would hide a truncation, by extending the file with zeros.
-            self.file.check_in_place(buffer.offset)?;
-            self.file.write_at(&buffer.bytes, buffer.offset)?;
-            buffer.offset += buffer.bytes.len() as u64;
-            buffer.bytes.clear();
+            self.file.check_in_place(offset)?;
+            self.file.write_at(&bytes, offset)?;
+            let mut buffer = self.lock_buffer();
+            buffer.offset += bytes.len() as u64;
+            buffer.bytes.drain(..bytes.len());
             buffer.bytes.shrink_to(2 * BUFFER_BYTES);
         }
-        Ok(())
+        Ok(write_guard)
+    }
+
+    /// Writes the appended frames if they have at least `BUFFER_BYTES`.
+    pub fn flush_if_due(&self) -> io::Result<()> {
+        let is_due = self.lock_buffer().bytes.len() >= BUFFER_BYTES;
+        if is_due { self.flush_buffer().map(drop) } else { Ok(()) }
     }
 
     /// Fails if another process has removed, replaced or truncated the file.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let buffer = self.lock_buffer();
-        self.file.check_in_place(buffer.offset)
+        let _write_guard = self.lock_writes();
+        let offset = self.lock_buffer().offset;
+        self.file.check_in_place(offset)
     }
 
     /// Returns whether a written frame ends with the checksum of `position` at its offset.
@@ -189,7 +213,9 @@ impl HistoryFile {
         }
         let mut buffer = self.lock_buffer();
         write_frame(&mut buffer.bytes, encoded, next);
-        if buffer.bytes.len() >= BUFFER_BYTES { self.flush_buffer(&mut buffer) } else { Ok(()) }
+        let is_full = buffer.bytes.len() >= MAX_BUFFER_BYTES;
+        drop(buffer);
+        if is_full { self.flush_buffer().map(drop) } else { Ok(()) }
     }
 
     /// Reads and verifies the frame at `start` of a history that ends at `end`. Returns the encoded
@@ -199,11 +225,10 @@ impl HistoryFile {
         start: HistoryPosition,
         end: HistoryPosition,
     ) -> io::Result<(Vec<u8>, HistoryPosition)> {
-        let mut buffer = self.lock_buffer();
-        if start.offset >= buffer.offset {
-            self.flush_buffer(&mut buffer)?;
+        let is_buffered = start.offset >= self.lock_buffer().offset;
+        if is_buffered {
+            drop(self.flush_buffer()?);
         }
-        drop(buffer);
         match self.read_with(start.offset, |file, range| read_frame(file, range.start, start, end))
         {
             Err(error) if is_corruption(&error) || is_media_error(&error) => Err(io::Error::new(
@@ -294,13 +319,14 @@ impl HistoryFile {
         Ok(position)
     }
 
-    /// Removes everything after `end`. No segment may be added meanwhile.
+    /// Removes everything after `end`. No frame or segment may be added meanwhile.
     pub fn truncate(&self, end: HistoryPosition) -> io::Result<()> {
-        let mut buffer = self.lock_buffer();
-        self.flush_buffer(&mut buffer)?;
+        let _write_guard = self.flush_buffer()?;
         self.truncate_catalog(end.offset)?;
+        let mut buffer = self.lock_buffer();
         buffer.offset = end.offset;
         buffer.sync_offsets = buffer.sync_offsets.map(|offset| offset.min(end.offset));
+        drop(buffer);
         self.file.set_length(end.offset)
     }
 
@@ -377,10 +403,10 @@ impl HistoryFile {
 
     /// Makes every appended frame durable. Appends continue during the sync.
     pub fn sync(&self) -> io::Result<()> {
+        let write_guard = self.flush_buffer()?;
         let mut buffer = self.lock_buffer();
-        self.flush_buffer(&mut buffer)?;
         buffer.sync_offsets = [buffer.sync_offsets[1], buffer.offset];
-        drop(buffer);
+        drop((buffer, write_guard));
         self.file.sync()
     }
 }
@@ -453,6 +479,27 @@ pub(super) fn parse_frame(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn append_neither_writes_nor_waits_for_a_write_until_the_buffer_is_full() {
+        let temporary = tempfile::NamedTempFile::new().unwrap();
+        let (mut end, entry) = (HistoryPosition::default(), vec![7; BUFFER_BYTES]);
+        let file = HistoryFile::open(temporary.path(), end).unwrap();
+        let mut append_entry = || {
+            end = end.advance(&entry);
+            file.append(&entry, end).unwrap();
+            end
+        };
+        let write_guard = file.lock_writes();
+        let second_end = [append_entry(), append_entry()][1];
+        drop(write_guard);
+        assert_eq!(file.file.get_length().unwrap(), 0);
+        file.flush_if_due().unwrap();
+        assert!(file.has_checksum_at(second_end).unwrap());
+
+        let last_end = (0..MAX_BUFFER_BYTES / BUFFER_BYTES).fold(second_end, |_, _| append_entry());
+        assert!(file.has_checksum_at(last_end).unwrap());
+    }
 
     #[test]
     fn fuzz_history_frame() {
