@@ -69,3 +69,11 @@ the link to a replaced leader turns passive. Followers now dial quickly while th
 would halve it again, but needs the exact cut of the request to decode, and fails on a fork.
 
 With all the changes, three takeovers had windows of 1.5, 1.7 and 1.8 s, but the [return of the machines](../measurements/congestion-and-failover.md#the-probe-and-the-new-catch-up) once cost 2.7 s.
+
+## A pair's takeover, timed
+
+Ten members ran in three sites 80 ms apart on one machine, and a pair's leader was stopped and all its packets dropped. Its follower's probe failed after 0.44 s, and it led after 0.62 s. The firm's p99 was 1.1 s.
+If a message had been late 3 s earlier, the probes were suspended: it led after 1.17 s, and the p99 was 1.8 s. Each case ran once.
+
+In that second case, a follower without a client's call waited 5 s, because only a failed probe showed that work was waiting. It now probes again at the election timeout, unless it has spare CPU time
+and claims at once (`pair_under_load_replaces_a_dead_machine_without_a_client_while_probes_are_suspended`).

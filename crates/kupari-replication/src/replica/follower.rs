@@ -144,10 +144,7 @@ impl Replica {
     pub(super) fn advance_follower(&mut self) {
         let Role::Follower { leader, heard_ms } = self.role else { return };
         if self.clock.has_elapsed(heard_ms, self.config.timeouts.election_ms) {
-            // On an overloaded machine, the leader may be no worse than this node would be.
-            if self.has_spare_cpu() {
-                self.infer_demand(heard_ms);
-            }
+            self.check_silent_leader(leader, heard_ms);
             return self.become_leaderless();
         }
         let durable_index = self.follower.matched_index.min(self.log.get_durable_index());

@@ -23,6 +23,21 @@ impl Replica {
         if self.find_late_sibling() == Some(replica) && self.siblings[&replica].is_late {
             self.handle_link(now, replica, false);
             self.infer_demand(self.clock.get_ms());
+        } else if let Some(sibling) = self.siblings.get(&replica)
+            && self.get_leader().is_none()
+            && self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.election_ms)
+        {
+            self.infer_demand(sibling.heard_ms);
+        }
+    }
+
+    /// Lets a pair's follower claim without a client's call, after a `leader` last heard at `heard_ms` has timed out.
+    /// On an overloaded machine a running leader may be no worse than this node would be, so a probe decides.
+    pub(super) fn check_silent_leader(&mut self, leader: ReplicaId, heard_ms: u64) {
+        if self.has_spare_cpu() {
+            self.infer_demand(heard_ms);
+        } else if self.is_pair() {
+            self.outputs.push_back(Output::ProbeSibling(leader));
         }
     }
 

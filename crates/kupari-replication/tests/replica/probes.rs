@@ -54,3 +54,17 @@ fn idle_pair_waits_for_its_unreachable_leader() {
     cluster.run_for(4_000);
     assert_eq!(cluster.checker.term_count, 1);
 }
+
+#[test]
+fn pair_under_load_replaces_a_dead_machine_without_a_client_while_probes_are_suspended() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_for(500);
+    cluster.nodes[0].is_paused = false;
+    run_load(&mut cluster, 1_000);
+    cluster.crash(0);
+    cluster.unreachable_nodes.insert(0);
+    cluster.run_for(800);
+    assert_eq!(cluster.checker.term_count, 1);
+    cluster.wait_for_leader(1, 500);
+}
