@@ -53,6 +53,12 @@ struct Payee {
     copied_sequence: u64,
 }
 
+impl Payee {
+    fn has_acknowledged(&self, sequences: &Range<u64>) -> bool {
+        self.acknowledged.start <= sequences.start && sequences.end <= self.acknowledged.end
+    }
+}
+
 pub(crate) struct ReceiptReplicator {
     /// The sequence number after the last batch that has been in `batches`.
     next_sequence: u64,
@@ -82,11 +88,17 @@ impl ReceiptReplicator {
 
     pub fn handle_receipt_ack(&mut self, step: &mut Step, from: AccountId, sequences: Range<u64>) {
         let payee = self.payees.entry(from).or_default();
-        if sequences.end >= payee.copied_sequence {
-            self.blocked_payees.remove(&from);
+        let is_unblocked =
+            sequences.end >= payee.copied_sequence && self.blocked_payees.remove(&from);
+        payee.acknowledged = sequences;
+        // A busy payer gets hundreds of these per batch, and only the last one lets it be saved.
+        for waiting in &mut self.batches {
+            waiting.rows.retain(|(account, row)| *account != from || !payee.has_acknowledged(row));
         }
-        (payee.acknowledged, self.next_scan_ms) = (sequences, 0);
-        step.wake_at(0);
+        if is_unblocked || self.batches.iter().any(|waiting| waiting.rows.is_empty()) {
+            self.next_scan_ms = 0;
+            step.wake_at(0);
+        }
     }
 
     pub fn handle_copies_ack(&mut self, step: &mut Step, holder: AccountId, nonce: u64) {
@@ -158,13 +170,10 @@ impl ReceiptReplicator {
         let sequences = first_waiting.into_iter().chain(self.transfers.find_first_sequence());
         let next_sequence = sequences.fold(self.next_sequence, u64::min);
         if step.state().find_unsaved_sequence().is_some_and(|first| first < next_sequence) {
-            // The record may share the next bundle's sync. That is worth a whole interval only if cores are short.
-            let (now_ms, interval_ms) = (step.now_ms(), pacemaker.get_base_interval_ms());
-            let delay_ms = match pacemaker.get_wave(now_ms) {
-                Some(_) => interval_ms,
-                None if pacemaker.is_ticking(now_ms) => interval_ms / 4,
-                None => 0,
-            };
+            // While bundles follow each other, the record shares the sync of the next lock, batch or receipt.
+            let now_ms = step.now_ms();
+            let is_sync_due = pacemaker.is_ticking(now_ms) || pacemaker.get_wave(now_ms).is_some();
+            let delay_ms = if is_sync_due { pacemaker.get_base_interval_ms() } else { 0 };
             step.record_within(PaymentsRecord::SaveCertifiedBatches(next_sequence), delay_ms);
         }
     }
@@ -177,9 +186,7 @@ impl ReceiptReplicator {
             let has_room = self.transfers.has_room();
             waiting.rows.retain(|(account, sequences)| {
                 let payee = self.payees.entry(*account).or_default();
-                if payee.acknowledged.start <= sequences.start
-                    && sequences.end <= payee.acknowledged.end
-                {
+                if payee.has_acknowledged(sequences) {
                     return false;
                 }
                 let is_awaited = step.membership.registry.contains(*account)
