@@ -163,9 +163,9 @@ impl<'a> ChainTip<'a> {
         payments: &PaymentList,
         trusted_roots: Option<Roots>,
     ) -> Option<(Header, ChainSummary)> {
-        let changes = match trusted_roots {
-            Some(_) => Vec::new(),
-            None => self.totals().list_changes(payments)?,
+        let (totals, changes) = match trusted_roots {
+            Some(_) => (self.totals().with_checked_payments(payments), Vec::new()),
+            None => self.totals().add_payments(payments)?,
         };
         let new_totals = || changes.iter().map(|&(_, total)| total);
         match &mut body {
@@ -183,10 +183,7 @@ impl<'a> ChainTip<'a> {
         }
         let rows = payments.iter().zip(new_totals());
         let new_pair_count = rows.filter(|(row, total)| row.amount == *total).count() as u32;
-        let summary = self.derive_summary(match trusted_roots {
-            Some(_) => self.totals().with_checked_payments(payments),
-            None => self.totals().with_changes(changes),
-        });
+        let summary = self.derive_summary(totals);
         let commitments = (!self.has_legacy_child).then(|| {
             let old_pair_count = (self.header.and_then(|parent| parent.commitments))
                 .map_or_else(|| self.totals().iter().len() as u32, |parent| parent.pair_count);

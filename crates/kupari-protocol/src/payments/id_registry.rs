@@ -12,6 +12,7 @@ use std::borrow::Cow;
 use std::io;
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::EntryRef;
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::text::{find_other_normal_form, may_have_equivalent, normalize_text};
 
@@ -108,9 +109,12 @@ impl IdRegistry {
 
     /// Takes an entry that the history has appended.
     pub fn note_indexed(&mut self, entry: &HistoryEntry) {
+        let state = entry.get_id_state();
         for id in entry.get_payment_ids() {
-            if self.unindexed.get(id) == Some(&entry.get_id_state()) {
-                self.unindexed.remove(id);
+            if let EntryRef::Occupied(unindexed) = self.unindexed.entry_ref(id)
+                && *unindexed.get() == state
+            {
+                unindexed.remove();
                 if let Some(normalized_id) = find_other_normal_form(id)
                     && self.spellings.get(&normalized_id).is_some_and(|spelling| spelling == id)
                 {

@@ -42,7 +42,7 @@ impl EncodedTotals {
         self.trie.get_or_init(|| {
             let mut pairs = Vec::new();
             self.visit_pairs(|pair| pairs.push(pair));
-            TotalsTrie::default().with_pairs(pairs)
+            TotalsTrie::from_pairs(pairs)
         })
     }
 }
@@ -90,7 +90,7 @@ mod tests {
             let [totals, other] = [(); 2].map(|()| decode::<Totals>(&bytes).unwrap());
             assert_eq!(totals.iter().len(), totals.count_pairs());
             assert!(totals == other && encode(&totals) == bytes && !is_expanded(&totals));
-            let rebuilt = other.with_changes(Vec::new());
+            let rebuilt = other.with_payments(&Default::default()).unwrap();
             assert!(totals == rebuilt && encode(&rebuilt) == bytes && is_expanded(&totals));
             assert!(totals.iter().eq(rebuilt.iter()));
             assert_eq!(encode(&totals.into_sparse()), encode(&rebuilt.into_sparse()));

@@ -76,9 +76,7 @@ impl Increments {
             *sum += if payee == kept_payee { *amount } else { 0 };
             payee == kept_payee
         });
-        let base = ancestor.evaluate();
-        pairs.iter_mut().for_each(|(payee, sum)| *sum += base.get_total(*payee));
-        base.with_pairs(pairs)
+        ancestor.evaluate().add_amounts(&mut pairs).expect("the increments overflow no total")
     }
 }
 
@@ -99,8 +97,7 @@ mod tests {
             let payees = (0..300).filter(|_| rng.random_bool(probability));
             let amounts = Vec::from_iter(payees.map(|id| (AccountId(id), index as u64 + 1)));
             let (lazy, eager) = &versions[index];
-            let totals = amounts.iter().map(|&(payee, it)| (payee, eager.get_total(payee) + it));
-            let eager = eager.with_pairs(totals.collect());
+            let eager = eager.add_amounts(&mut amounts.clone()).unwrap();
             versions.push((lazy.with_increments(PaymentList::new(amounts)), eager));
             let LazyTrie::Deferred(last) = &versions[index + 1].0 else { panic!("not deferred") };
             assert!(last.weight <= MAX_WEIGHT);

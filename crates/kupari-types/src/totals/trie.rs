@@ -48,8 +48,8 @@ enum Node {
     Branch(Arc<[TotalsTrie; 4]>),
 }
 
-/// A new total, with the [path](get_path) of its payee.
-type Change = (u32, u64);
+/// The [path](get_path) of a payee, and an amount that becomes its new total.
+type Change<'a> = (u32, &'a mut u64);
 
 /// Only 64 ids share their low 26 bits, so the `depth` of a branch is at most 12.
 fn get_child_index(path: u32, depth: u32) -> usize {
@@ -57,9 +57,9 @@ fn get_child_index(path: u32, depth: u32) -> usize {
 }
 
 /// In this order, the changes under each node are adjacent, and their children in order.
-fn sort_changes(pairs: Vec<Pair>) -> Vec<Change> {
+fn sort_changes(pairs: &mut [Pair]) -> Vec<Change<'_>> {
     let mut changes =
-        Vec::from_iter(pairs.into_iter().map(|(payee, total)| (get_path(payee.0), total)));
+        Vec::from_iter(pairs.iter_mut().map(|(payee, amount)| (get_path(payee.0), amount)));
     changes.sort_unstable_by_key(|&(path, _)| path);
     changes
 }
@@ -67,6 +67,11 @@ fn sort_changes(pairs: Vec<Pair>) -> Vec<Change> {
 impl TotalsTrie {
     fn from_node(node: Node) -> Self {
         Self { digest: OnceLock::new(), node }
+    }
+
+    /// Returns the trie of `pairs`, whose payees are distinct.
+    pub fn from_pairs(mut pairs: Vec<Pair>) -> Self {
+        Self::default().add_amounts(&mut pairs).expect("each total is a single amount")
     }
 
     /// Returns the value of `totals_root`.
@@ -102,49 +107,62 @@ impl TotalsTrie {
         }
     }
 
-    /// Returns a trie in which `changes` replace their payees' totals. Their payees are distinct, and
-    /// their totals nonzero.
-    pub fn with_pairs(&self, changes: Vec<Pair>) -> Self {
-        self.update_subtree(&sort_changes(changes), 0)
+    /// Returns a trie with the amounts of `pairs` added, whose payees are distinct, and replaces each amount by its
+    /// new total. Returns `None` if one would exceed `u64::MAX`.
+    pub fn add_amounts(&self, pairs: &mut [Pair]) -> Option<Self> {
+        self.update_subtree(&mut sort_changes(pairs), 0)
     }
 
-    fn update_subtree(&self, changes: &[Change], depth: u32) -> Self {
+    fn update_subtree(&self, changes: &mut [Change<'_>], depth: u32) -> Option<Self> {
         let old_pairs = match &self.node {
-            _ if changes.is_empty() => return self.clone(),
+            _ if changes.is_empty() => return Some(self.clone()),
             Node::Branch(children) => return Self::create_branch(children, changes, depth),
             Node::Leaf(pairs) => &pairs[..],
             Node::Empty => &[],
         };
+        // The copy comes first. A binary search of a leaf outside the cache would wait for one line after another.
         let mut buffer = [EncodedPair::default(); MAX_LEAF_PAIRS];
         buffer[..old_pairs.len()].copy_from_slice(old_pairs);
         let (mut length, mut further_pairs) = (old_pairs.len(), Vec::new());
-        for &(path, total) in changes {
-            let pair = (AccountId(get_path(path)), total);
-            match find_payee(old_pairs, pair.0) {
-                Some(index) => buffer[index] = encode_pair(pair),
-                None if length == MAX_LEAF_PAIRS => further_pairs.push(pair),
-                None => (buffer[length], length) = (encode_pair(pair), length + 1),
+        for (path, amount) in changes {
+            let payee = AccountId(get_path(*path));
+            match find_payee(old_pairs, payee) {
+                Some(index) => {
+                    **amount = decode_pair(&old_pairs[index]).1.checked_add(**amount)?;
+                    buffer[index] = encode_pair((payee, **amount));
+                }
+                None if **amount == 0 => {}
+                None if length == MAX_LEAF_PAIRS => further_pairs.push((payee, **amount)),
+                None => (buffer[length], length) = (encode_pair((payee, **amount)), length + 1),
             }
         }
         let pairs = &mut buffer[..length];
         if !further_pairs.is_empty() {
             further_pairs.extend(pairs.iter().map(decode_pair));
-            return Self::create_branch(&Default::default(), &sort_changes(further_pairs), depth);
+            let changes = &mut sort_changes(&mut further_pairs);
+            return Self::create_branch(&Default::default(), changes, depth);
         }
         if length > old_pairs.len() {
             pairs.sort_by_key(|pair| decode_pair(pair).0);
         }
-        Self::from_node(Node::Leaf(Arc::from(&*pairs)))
+        Some(Self::from_node(if length == 0 {
+            Node::Empty
+        } else {
+            Node::Leaf(Arc::from(&*pairs))
+        }))
     }
 
-    fn create_branch(old_children: &[Self; 4], mut changes: &[Change], depth: u32) -> Self {
-        let children: [Self; 4] = std::array::from_fn(|index| {
+    fn create_branch(
+        old_children: &[Self; 4],
+        mut changes: &mut [Change<'_>],
+        depth: u32,
+    ) -> Option<Self> {
+        let mut update_child = |index: usize| {
             let count = changes.partition_point(|&(path, _)| get_child_index(path, depth) == index);
-            let (own_changes, later_changes) = changes.split_at(count);
-            changes = later_changes;
-            old_children[index].update_subtree(own_changes, depth + 1)
-        });
-        Self::from_node(Node::Branch(children.into()))
+            old_children[index].update_subtree(changes.split_off_mut(..count)?, depth + 1)
+        };
+        let children = [update_child(0)?, update_child(1)?, update_child(2)?, update_child(3)?];
+        Some(Self::from_node(Node::Branch(children.into())))
     }
 }
 
