@@ -55,7 +55,7 @@ impl Feed {
                 .receipt_replicator
                 .handle_receipt_ack(step, from, first_sequence..next_sequence),
             FeedMessage::StoreReceiptCopies { nonce, copies } => {
-                self.copy_store.store_copies(step, from, nonce, copies)
+                self.copy_store.store_copies(step, pacemaker, from, nonce, copies)
             }
             FeedMessage::ReceiptCopiesAck(nonce) => {
                 self.receipt_replicator.handle_copies_ack(step, from, nonce)

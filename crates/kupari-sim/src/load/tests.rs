@@ -243,3 +243,21 @@ fn finality_is_steady_when_all_members_share_one_core() {
     let p99s_ms = [(); 4].map(|()| simulation.measure_finality(3_000, |_| true).p99_ms);
     assert!(p99s_ms.iter().all(|&p99_ms| p99_ms < 1_000), "{p99s_ms:?}");
 }
+
+#[test]
+fn certificates_copies_and_saving_share_the_syncs_of_locks_batches_and_receipts() {
+    let mut simulation = start_load(create_shape(&[11, 10, 10]));
+    let write_counts = [0, 3].map(|offline_count| {
+        let offline = simulation.start_outage(offline_count);
+        simulation.run_for(10_000);
+        let count_writes = |simulation: &LoadSimulation| {
+            let online = (0..MEMBER_COUNT).filter(|index| !offline.contains(index));
+            online.map(|index| simulation.members[index].write_count).sum::<u64>()
+        };
+        let first_count = count_writes(&simulation);
+        simulation.run_for(5_000);
+        (count_writes(&simulation) - first_count) / (MEMBER_COUNT - offline_count) as u64
+    });
+    // A member has a lock in each of the 50 bundles, and a batch and a receipt in about two of three.
+    assert!(write_counts.iter().all(|&count| count < 130), "{write_counts:?}");
+}

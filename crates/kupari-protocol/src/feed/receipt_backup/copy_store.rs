@@ -6,6 +6,7 @@ use std::io;
 use kupari_types::AccountId;
 
 use super::get_copy_count;
+use crate::chain::pacemaker::Pacemaker;
 use crate::feed::record::FeedRecord;
 use crate::history::ReceiptCopy;
 use crate::history::receipt_copies::read_copies;
@@ -43,6 +44,7 @@ impl CopyStore {
     pub fn store_copies(
         &mut self,
         step: &mut Step,
+        pacemaker: &Pacemaker,
         payer: AccountId,
         nonce: u64,
         copies: Vec<ReceiptCopy>,
@@ -67,7 +69,8 @@ impl CopyStore {
             member_count,
         );
         quota.charge_bytes(now_ms, count_quota_bytes(&copies), quota_bytes);
-        step.record(FeedRecord::StoreReceiptCopies { payer, copies, quota });
+        let delay_ms = pacemaker.get_shared_sync_delay_ms(step.now_ms());
+        step.record_within(FeedRecord::StoreReceiptCopies { payer, copies, quota }, delay_ms);
         self.pending_acks.push_back((step.state().receipt_copies().store_count, payer, nonce));
     }
 

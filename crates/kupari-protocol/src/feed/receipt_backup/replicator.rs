@@ -170,10 +170,7 @@ impl ReceiptReplicator {
         let sequences = first_waiting.into_iter().chain(self.transfers.find_first_sequence());
         let next_sequence = sequences.fold(self.next_sequence, u64::min);
         if step.state().find_unsaved_sequence().is_some_and(|first| first < next_sequence) {
-            // While bundles follow each other, the record shares the sync of the next lock, batch or receipt.
-            let now_ms = step.now_ms();
-            let is_sync_due = pacemaker.is_ticking(now_ms) || pacemaker.get_wave(now_ms).is_some();
-            let delay_ms = if is_sync_due { pacemaker.get_base_interval_ms() } else { 0 };
+            let delay_ms = pacemaker.get_shared_sync_delay_ms(step.now_ms());
             step.record_within(PaymentsRecord::SaveCertifiedBatches(next_sequence), delay_ms);
         }
     }
