@@ -467,7 +467,7 @@ impl Pacemaker {
     /// Returns how long a record that no payee waits for may be kept for the sync of the next lock, batch or receipt.
     pub fn get_shared_sync_delay_ms(&self, now_ms: u64) -> u64 {
         let is_sync_due = self.is_ticking(now_ms) || self.get_wave(now_ms).is_some();
-        if is_sync_due { self.get_base_interval_ms() } else { 0 }
+        if is_sync_due { self.get_interval_ms() } else { 0 }
     }
 
     /// Notes when the aggregator of a certified bundle sent it.
