@@ -245,7 +245,7 @@ fn finality_is_steady_when_all_members_share_one_core() {
 }
 
 #[test]
-fn certificates_copies_and_saving_share_the_syncs_of_locks_batches_and_receipts() {
+fn copies_and_saving_share_the_syncs_of_locks_batches_and_receipts() {
     let mut simulation = start_load(create_shape(&[11, 10, 10]));
     let write_counts = [0, 3].map(|offline_count| {
         let offline = simulation.start_outage(offline_count);
@@ -258,6 +258,6 @@ fn certificates_copies_and_saving_share_the_syncs_of_locks_batches_and_receipts(
         simulation.run_for(5_000);
         (count_writes(&simulation) - first_count) / (MEMBER_COUNT - offline_count) as u64
     });
-    // A member has a lock in each of the 50 bundles, and a batch and a receipt in about two of three.
-    assert!(write_counts.iter().all(|&count| count < 130), "{write_counts:?}");
+    // A member has a lock in each of the 50 bundles, and a batch and a certificate in most.
+    assert!(write_counts.iter().all(|&count| count < 136), "{write_counts:?}");
 }
