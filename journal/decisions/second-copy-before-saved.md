@@ -40,7 +40,7 @@ The payer's own event was measured with a patched `load`, against `receipt_backu
 | 100 members, `uniform` | 217 / 286 | 301 / 393 |
 | 100 members, `far` | 232 / 390 | 405 / 815 |
 
-That is the acknowledgement's way from the farthest payee, and the wait for a sync to share. In these runs the record waited up to a whole interval. It now waits a quarter, unless cores are short.
+That is the acknowledgement's way from the farthest payee, and the wait for a sync to share. In these runs the record waited up to a whole interval. It then waited a quarter, and [now a whole one again](headroom.md).
 The modelled CPU time of 300 members rose from 38.9 to 39.3 cores. Nothing was measured on real machines at full size.
 
 `new_leaders_of_the_busiest_payer_and_payee_catch_up_mostly_by_one_urgent_update` depends on the phase of the bundles. Its limit on updates held for one of eight seeds, with the rule and without it.
