@@ -11,7 +11,7 @@ use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{AccountId, Batch, MAX_BATCH_PAYMENTS};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
-use crate::retrying_load::RetryingLoad;
+use crate::retrying_load::{MAX_ROW_AMOUNT, RetryingLoad};
 use crate::scenario::{MEMBER, create_uniform_options, test_two_and_three_nodes};
 
 test_two_and_three_nodes!(
@@ -28,8 +28,8 @@ const HONEST_MEMBERS: [u16; 3] = [0, 1, 2];
 /// Leaves each honest member with the Byzantine member alone, so that none can finish or announce a batch.
 const ISOLATED_SIDES: [&[u16]; 3] = [&[0], &[1], &[2]];
 const CAPTURED_ID: &str = "captured";
-/// Larger than any amount of the load.
-const CAPTURED_AMOUNT: u64 = 77;
+/// Larger than any row of the load, so that it identifies its batch.
+const CAPTURED_AMOUNT: u64 = MAX_ROW_AMOUNT + 77;
 
 /// Starts a cluster whose last member is the Byzantine member.
 async fn start_with_byzantine_member(member_count: u16, replica_count: u8) -> (Cluster, Coalition) {

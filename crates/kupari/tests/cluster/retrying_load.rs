@@ -21,8 +21,9 @@ const CALL_INTERVAL: Duration = Duration::from_millis(40);
 const BUSIEST_PAYER_FACTOR: u32 = 4;
 /// Bounds the size of a call while a member cannot pay.
 const MAX_UNSAVED_COUNT: usize = 200;
-/// A scenario's own payments are larger, so their amounts identify them in a batch.
 const MAX_AMOUNT: u64 = 50;
+/// Bounds the load's rows, each of which has the sum of a batch's payments to one payee.
+pub const MAX_ROW_AMOUNT: u64 = MAX_UNSAVED_COUNT as u64 * MAX_AMOUNT;
 
 /// The clients of all honest members.
 pub struct RetryingLoad<'a> {
