@@ -222,7 +222,7 @@ impl Aggregation {
         self.is_running = true;
         let attendance =
             *self.attendance.get_or_insert_with(|| self.ranking.topology.assess_attendance(step));
-        self.pacemaker.update_backoff(step.now_ms(), attendance, self.ranking.count_active(step), self.aggregator.get_open_round_ms(step.now_ms()));
+        self.pacemaker.update_backoff(step.now_ms(), attendance, self.ranking.count_active(step));
         if self.rejoin.is_rejoining(step.now_ms()) && !step.has_quorum_connected() {
             // The outage began before the links closed, and made them seem slow.
             self.relay.burst_meter = Default::default();

@@ -255,12 +255,6 @@ impl Aggregator {
         }
     }
 
-    /// Returns the age of the oldest round that is not late, or 0.
-    pub fn get_open_round_ms(&self, now_ms: u64) -> u64 {
-        let oldest = self.rounds.iter().find(|round| round.deadline_ms.is_some());
-        oldest.map_or(0, |round| now_ms - round.started_ms)
-    }
-
     /// Returns the new bundles, for the relay to send.
     pub fn advance(
         &mut self,

@@ -266,7 +266,6 @@ impl Pacemaker {
         let congested_ms =
             if self.congestion == CongestionLevel::None { 0 } else { CONGESTED_INTERVAL_MS };
         let backoff_ms = self.backoff.get_interval_ms(unconfirmed_ms);
-        let overload_ms = if self.backoff.has_absent_members() && std::env::var("CAP").is_ok() { overload_ms.min(CONGESTED_INTERVAL_MS.max(2 * self.get_base_interval_ms())) } else { overload_ms };
         overload_ms
             .max(congested_ms)
             .max(backoff_ms)
@@ -337,20 +336,14 @@ impl Pacemaker {
     }
 
     /// Follows the `attendance`, and the number of aggregators that have lately certified bundles.
-    pub fn update_backoff(&mut self, now_ms: u64, attendance: Attendance, aggregator_count: usize, open_round_ms: u64) {
+    pub fn update_backoff(&mut self, now_ms: u64, attendance: Attendance, aggregator_count: usize) {
         // Near members run in waves, which need no backoff.
-        let is_loaded = self.is_loaded_over_distance(now_ms);
-        let is_contended = aggregator_count >= CONTENDED_AGGREGATOR_COUNT
-            && self.compute_overload_interval_ms(self.round.get_ms()) > self.get_base_interval_ms()
-            || std::env::var("STALL").is_ok() && open_round_ms > 2 * self.get_round_ms() + self.get_base_interval_ms();
-        self.backoff.update(is_loaded, attendance, is_contended);
-    }
-
-    /// Like [`Self::is_pipelining_over_distance`], and also for some seconds without a certificate.
-    pub fn is_loaded_over_distance(&self, now_ms: u64) -> bool {
-        self.busy_payer_count > 0
+        let is_loaded = self.busy_payer_count > 0
             && now_ms < self.busy_until_ms + 2 * ROUND_LIFETIME_MS
-            && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS
+            && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS;
+        let is_contended = aggregator_count >= CONTENDED_AGGREGATOR_COUNT
+            && self.compute_overload_interval_ms(self.round.get_ms()) > self.get_base_interval_ms();
+        self.backoff.update(is_loaded, attendance, is_contended);
     }
 
     pub fn is_backing_off(&self) -> bool {

@@ -40,7 +40,7 @@ const ANSWER_LIMITS: ShareLimits = ShareLimits {
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
 /// The page checks that may be outside the node at once. It bounds their memory.
 const MAX_RUNNING_CHECKS: usize = 4;
-/// At a busy aggregator or on a busy machine, an answer costs the spare allowance this multiple of its size.
+/// At a busy aggregator, an answer costs the spare allowance this multiple of its size.
 const BUSY_COST_FACTOR: u64 = 8;
 
 type Slot = (AccountId, u8, Option<Direction>);
@@ -151,7 +151,7 @@ struct QueuedJob {
 /// that floods requests replaces its own, and delays a bundle by at most one step.
 ///
 /// A request waits until its peer has an allowance for the answer. A busy aggregator has less to
-/// spare, because every payment waits for its thread. So does a machine without idle CPU time.
+/// spare, because every payment waits for its thread.
 pub(super) struct JobQueue {
     jobs: VecDeque<QueuedJob>,
     answer_bytes: FairShare,
@@ -181,7 +181,7 @@ impl JobQueue {
 
     /// Divides the spare rate by [`BUSY_COST_FACTOR`] until `until_ms`.
     pub fn set_busy_until(&mut self, until_ms: u64) {
-        self.busy_until_ms = self.busy_until_ms.max(until_ms);
+        self.busy_until_ms = until_ms;
     }
 
     pub fn push(&mut self, peer: AccountId, job: Job) {
