@@ -338,12 +338,17 @@ impl Pacemaker {
     /// Follows the `attendance`, and the number of aggregators that have lately certified bundles.
     pub fn update_backoff(&mut self, now_ms: u64, attendance: Attendance, aggregator_count: usize) {
         // Near members run in waves, which need no backoff.
-        let is_loaded = self.busy_payer_count > 0
-            && now_ms < self.busy_until_ms + 2 * ROUND_LIFETIME_MS
-            && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS;
+        let is_loaded = self.is_loaded_over_distance(now_ms);
         let is_contended = aggregator_count >= CONTENDED_AGGREGATOR_COUNT
             && self.compute_overload_interval_ms(self.round.get_ms()) > self.get_base_interval_ms();
         self.backoff.update(is_loaded, attendance, is_contended);
+    }
+
+    /// Like [`Self::is_pipelining_over_distance`], and also for some seconds without a certificate.
+    pub fn is_loaded_over_distance(&self, now_ms: u64) -> bool {
+        self.busy_payer_count > 0
+            && now_ms < self.busy_until_ms + 2 * ROUND_LIFETIME_MS
+            && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS
     }
 
     pub fn is_backing_off(&self) -> bool {

@@ -40,7 +40,7 @@ const ANSWER_LIMITS: ShareLimits = ShareLimits {
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
 /// The page checks that may be outside the node at once. It bounds their memory.
 const MAX_RUNNING_CHECKS: usize = 4;
-/// At a busy aggregator, an answer costs the spare allowance this multiple of its size.
+/// At a busy aggregator or on a busy machine, an answer costs the spare allowance this multiple of its size.
 const BUSY_COST_FACTOR: u64 = 8;
 
 type Slot = (AccountId, u8, Option<Direction>);
@@ -151,7 +151,7 @@ struct QueuedJob {
 /// that floods requests replaces its own, and delays a bundle by at most one step.
 ///
 /// A request waits until its peer has an allowance for the answer. A busy aggregator has less to
-/// spare, because every payment waits for its thread.
+/// spare, because every payment waits for its thread. So does a machine without idle CPU time.
 pub(super) struct JobQueue {
     jobs: VecDeque<QueuedJob>,
     answer_bytes: FairShare,
@@ -181,7 +181,7 @@ impl JobQueue {
 
     /// Divides the spare rate by [`BUSY_COST_FACTOR`] until `until_ms`.
     pub fn set_busy_until(&mut self, until_ms: u64) {
-        self.busy_until_ms = until_ms;
+        self.busy_until_ms = self.busy_until_ms.max(until_ms);
     }
 
     pub fn push(&mut self, peer: AccountId, job: Job) {
@@ -284,6 +284,24 @@ mod tests {
                 .contains(&rate),
             "{rate}"
         );
+    }
+
+    #[test]
+    fn busy_period_divides_the_spare_rate_and_is_not_shortened_by_another() {
+        let [normal_count, busy_count] = [0, 10_000].map(|until_ms| {
+            let (mut queue, mut answer_count) = (JobQueue::new(300), 0);
+            queue.set_busy_until(until_ms);
+            queue.set_busy_until(0);
+            for now_ms in 0..10_000 {
+                queue.push(AccountId(1), create_request());
+                if let Some((peer, _)) = queue.pop_job(now_ms) {
+                    queue.charge_answer(now_ms, peer, 1 << 20);
+                    answer_count += 1;
+                }
+            }
+            answer_count
+        });
+        assert!(4 * busy_count < normal_count, "{busy_count}, {normal_count}");
     }
 
     #[test]

@@ -8,6 +8,11 @@ use crate::aggregation::Aggregation;
 use crate::aggregation::topology::LocalConditions;
 use crate::message::AggregationMessage;
 
+/// With less idle CPU time, the answers to members that catch up delay this member's own payments.
+const MIN_ANSWERING_IDLE_PERCENT: u8 = 20;
+/// Covers two measurements of the idle time.
+const SLOW_ANSWER_DURATION_MS: u64 = 2_500;
+
 impl Leader {
     /// Takes the transport's measurements.
     pub fn set_round_trips(&mut self, round_trips_ms: &[(AccountId, u32)]) {
@@ -78,6 +83,12 @@ impl Leader {
 
     pub fn handle_idle_cpu(&mut self, idle_percent: u8) {
         self.aggregation.handle_idle_cpu(&mut self.step, idle_percent);
+        let now_ms = self.step.now_ms();
+        if idle_percent < MIN_ANSWERING_IDLE_PERCENT
+            && self.aggregation.pacemaker.is_loaded_over_distance(now_ms)
+        {
+            self.jobs.set_busy_until(now_ms + SLOW_ANSWER_DURATION_MS);
+        }
     }
 
     /// Gives a newly connected `peer` the report that it has missed, and any resignation.
