@@ -229,7 +229,8 @@ impl Aggregation {
             self.link_reporter.forget_tests();
         }
         self.pacemaker.set_rejoining(self.rejoin.is_rejoining(step.now_ms()));
-        self.ranking.is_incomplete = self.rejoin.poll_opening_links(step);
+        self.ranking.is_incomplete =
+            self.rejoin.poll_opening_links(step) && self.ranking.skips_unknown_member(step);
         let is_suspected = self.relay.is_delay_suspected(step.now_ms());
         self.congestion.advance(
             step,

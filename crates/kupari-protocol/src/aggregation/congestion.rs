@@ -32,13 +32,20 @@ const SIGNAL_INTERVAL_MS: u64 = 5_000;
 const PROBE_INTERVAL_MS: u64 = 200;
 /// A new leader starts no probe for this long. Its handshakes, or those of a whole network, delay echoes too.
 const STARTUP_MS: u64 = 10_000;
+/// Members that vanish or return load the others' cores before those back off. So a member's first signal is dropped if it
+/// arrives this long before or after a backoff begins. A real queue causes another one after the backoff.
+const BACKOFF_MARGINS_MS: [u64; 2] = [5_000, 3_000];
 /// The network slows down for sites with more than one member in this many, but not for a single member.
 const CONGESTED_SHARE_DIVISOR: usize = 12;
 
 pub(crate) struct Congestion {
     /// By member: when its latest signal expires.
     expiry_times_ms: BTreeMap<AccountId, u64>,
-    /// When the set of those members may next have changed.
+    /// By member: when its latest signal arrived, unless that repeats a recent one.
+    first_signal_times_ms: BTreeMap<AccountId, u64>,
+    /// When the backoff for absent members began.
+    backoff_start_ms: Option<u64>,
+    /// When the set of members with a signal may next have changed.
     next_change_ms: u64,
     probe: Option<QueueProbe>,
     next_probe_ms: u64,
@@ -50,6 +57,8 @@ impl Congestion {
     pub fn new(step: &Step) -> Self {
         Self {
             expiry_times_ms: BTreeMap::new(),
+            first_signal_times_ms: BTreeMap::new(),
+            backoff_start_ms: None,
             next_change_ms: u64::MAX,
             probe: None,
             next_probe_ms: step.now_ms() + STARTUP_MS,
@@ -62,6 +71,8 @@ impl Congestion {
         let is_repeated = previous_ms.is_some_and(|it| now_ms < it + SIGNAL_LIFETIME_MS);
         let lifetime_ms = if is_repeated { SIGNAL_LIFETIME_MS } else { FIRST_SIGNAL_LIFETIME_MS };
         self.expiry_times_ms.insert(member, now_ms + lifetime_ms);
+        self.first_signal_times_ms.remove(&member);
+        self.first_signal_times_ms.extend((!is_repeated).then_some((member, now_ms)));
         if previous_ms.is_none_or(|expiry_ms| expiry_ms <= now_ms + TRIAL_MS) {
             self.next_change_ms = 0;
             self.has_neighbor_signal |= !topology.list_neighbors(vec![member]).is_empty();
@@ -70,6 +81,20 @@ impl Congestion {
 
     pub fn handle_echo_reply(&mut self, now_ms: u64, peer: AccountId, nonce: u64) {
         self.probe.iter_mut().for_each(|probe| probe.handle_reply(now_ms, peer, nonce));
+    }
+
+    fn drop_false_signals(&mut self, now_ms: u64, has_absent_members: bool) {
+        self.backoff_start_ms = has_absent_members.then(|| self.backoff_start_ms.unwrap_or(now_ms));
+        let [before_ms, after_ms] = BACKOFF_MARGINS_MS;
+        let Some(start_ms) = self.backoff_start_ms.filter(|ms| now_ms < ms + after_ms) else {
+            return;
+        };
+        for (member, _) in
+            self.first_signal_times_ms.extract_if(.., |_, ms| start_ms < *ms + before_ms)
+        {
+            self.expiry_times_ms.remove(&member);
+            self.next_change_ms = 0;
+        }
     }
 
     /// Probes the links if a delay `is_suspected`, and passes the members' signals to `topology` and `pacemaker`.
@@ -81,6 +106,7 @@ impl Congestion {
         is_suspected: bool,
     ) {
         let now_ms = step.now_ms();
+        self.drop_false_signals(now_ms, pacemaker.has_absent_members());
         // Busy cores delay echoes too.
         if self.probe.is_none()
             && now_ms >= self.next_probe_ms
@@ -152,6 +178,20 @@ mod tests {
 
     use super::*;
     use crate::message::{Distance, LinkQuality, LinkReport};
+
+    #[test]
+    fn only_first_signals_near_the_start_of_a_backoff_are_dropped() {
+        let mut step = Step::from_test_network(&TestNetwork::new(7, 0));
+        let (mut congestion, topology) = (Congestion::new(&step), Topology::new(7));
+        for (time_ms, member) in
+            [(0, 1), (0, 2), (6_000, 2), (6_000, 3), (7_000, 4), (9_000, 5), (10_000, 6)]
+        {
+            step.now.monotonic_ms = time_ms;
+            congestion.handle_signal(&step, &topology, AccountId(member));
+            congestion.drop_false_signals(time_ms, time_ms >= 7_000);
+        }
+        assert_eq!(Vec::from_iter(congestion.expiry_times_ms.keys().map(|it| it.0)), [1, 2, 6]);
+    }
 
     #[test]
     fn only_sites_that_mostly_signal_slow_the_network_until_their_signals_expire() {

@@ -201,6 +201,19 @@ impl Ranking {
         members.filter(|&member| self.is_available(step, member))
     }
 
+    /// Returns whether this member skips the turn of one to which it has no link, or of which it has no report.
+    pub fn skips_unknown_member(&self, step: &Step) -> bool {
+        let position = (self.get_turn(step) % self.order.len() as u64) as usize;
+        let members = self.order[position..].iter().chain(&self.order[..position]).copied();
+        let is_usable = |member| {
+            self.is_available(step, member) && !self.get_penalty(step, member).has_resigned()
+        };
+        members.take_while(|&member| !is_usable(member)).any(|member| {
+            !step.peers.is_connected(member)
+                || member != step.member && self.topology.get_report(member).is_none()
+        })
+    }
+
     fn is_available(&self, step: &Step, member: AccountId) -> bool {
         step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
     }
@@ -511,6 +524,18 @@ mod tests {
         let position = ranking.order.iter().position(|&member| member == step.member).unwrap();
         step.now.unix_ms = step.tuning.rotation_ms * (position + 1) as u64;
         ranking.iter_reachable(step, 0).filter(|&member| member != step.member).collect()
+    }
+
+    #[test]
+    fn missing_link_matters_only_if_it_changes_the_primary() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let members = start_turn(&mut step, &ranking);
+        step.peers.set_connected(members[1], false);
+        assert!(!ranking.skips_unknown_member(&step));
+        ranking.mark_resigned(&step, members[0], u64::MAX);
+        assert!(ranking.skips_unknown_member(&step));
     }
 
     #[test]

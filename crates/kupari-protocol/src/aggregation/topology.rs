@@ -34,7 +34,7 @@ const MIN_NEAR_PEER_COUNT: usize = 3;
 /// Congested members skip their turns while one member in this many remains.
 const MIN_AGGREGATOR_SHARE_DIVISOR: usize = 6;
 /// The return of more than one member in this many loads the others.
-const REJOINING_SHARE_DIVISOR: usize = 20;
+const REJOINING_SHARE_DIVISOR: usize = 30;
 /// A peer's minimum round trip is kept for one to two such periods.
 const BASE_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
@@ -250,7 +250,7 @@ impl Topology {
         }
         if present_count <= committee.quorum_size() + committee.fault_tolerance() / 4 {
             Attendance::Minimal
-        } else if rejoining_count > (committee.member_count() / REJOINING_SHARE_DIVISOR).max(1) {
+        } else if rejoining_count > (committee.member_count() / REJOINING_SHARE_DIVISOR).max(2) {
             Attendance::Rejoining
         } else {
             Attendance::Normal

@@ -351,6 +351,11 @@ impl Pacemaker {
             && self.get_distance_ms() > MAX_WAVE_DISTANCE_MS
     }
 
+    /// Returns whether many members have vanished or are rejoining, under load.
+    pub fn has_absent_members(&self) -> bool {
+        self.backoff.has_absent_members()
+    }
+
     pub fn is_backing_off(&self) -> bool {
         self.backoff.is_active()
     }

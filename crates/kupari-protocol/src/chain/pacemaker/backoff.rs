@@ -46,6 +46,10 @@ impl Backoff {
         self != Self::default()
     }
 
+    pub fn has_absent_members(self) -> bool {
+        self.attendance != Attendance::Normal
+    }
+
     pub fn is_quorum_minimal(self) -> bool {
         self.attendance == Attendance::Minimal
     }
