@@ -3,6 +3,8 @@
 //! Without hints a follower would dial every node of every member, and most of those connections would
 //! be refused and delay the others. The hints name only the leaders to which the sender has a link.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kupari_types::AccountId;
 use kupari_types::ledger::ReplicaId;
@@ -10,6 +12,9 @@ use kupari_types::ledger::ReplicaId;
 use super::link::{ROLE_TAG, ROLE_TRAFFIC};
 use super::{Endpoint, NodeId, Transport};
 
+/// How much later than a member's presumed leader its other nodes are dialed, unless that one refuses. It is
+/// about the time that the handshakes with all leaders take.
+pub(super) const SECONDARY_DIAL_DELAY_PER_MEMBER: Duration = Duration::from_millis(3);
 const UNKNOWN_REPLICA: ReplicaId = ReplicaId::MAX;
 
 #[derive(Default)]

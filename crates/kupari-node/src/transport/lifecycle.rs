@@ -1,6 +1,7 @@
 //! Opens and closes the transport's links, and chooses the one that sends.
 
 use std::io;
+use std::time::Duration;
 
 use kupari_protocol::scheduler::SendScheduler;
 use tokio::sync::watch;
@@ -10,8 +11,9 @@ use tracing::{debug, info};
 use super::endpoint::EndpointState;
 use super::handshake::Connection;
 use super::hello::Refusal;
+use super::leader_hints::SECONDARY_DIAL_DELAY_PER_MEMBER;
 use super::link::{Link, LinkId};
-use super::pacing::{DialRole, DialTimes};
+use super::pacing::DialRole;
 use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
 
 impl Transport {
@@ -84,9 +86,9 @@ impl Transport {
             }
         }
         if sending_id.is_none() && (previous_id.is_some() || state.links.len() < previous_count) {
-            let start = Instant::now() + state.take_redial_delay();
-            let times = self.dial_schedule.plan_redials(start, self.addresses.len());
-            self.restart_dialers(endpoint, &times);
+            let delay = state.take_redial_delay();
+            // The leader has probably changed, so all nodes are dialed together.
+            self.restart_dialers(endpoint, delay, Duration::ZERO);
         }
         if let Endpoint::Peer(_) = endpoint {
             self.mark_passive_links(&self.endpoints[&endpoint]);
@@ -170,19 +172,16 @@ impl Transport {
             .registry
             .accounts()
             .filter(|&member| member != local.member);
-        let is_leading = handshaker.lock_policy().is_leading;
-        let (now, member_count) = (Instant::now(), self.addresses.len());
-        let peer_times = self.dial_schedule.plan_first_dials(now, member_count, is_leading);
-        peers.for_each(|member| self.restart_dialers(Endpoint::Peer(member), &peer_times));
-        let sibling_times = DialTimes { primary: now, ..peer_times };
-        siblings
-            .for_each(|replica| self.restart_dialers(Endpoint::Sibling(replica), &sibling_times));
+        let secondary_delay = SECONDARY_DIAL_DELAY_PER_MEMBER * self.addresses.len() as u32;
+        for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
+            self.restart_dialers(endpoint, Duration::ZERO, secondary_delay);
+        }
     }
 
-    /// If `endpoint` has no link that sends, dials its other admitted nodes, with its presumed leader as the primary
-    /// one. A follower dials other members only for its passive links.
-    fn restart_dialers(&mut self, endpoint: Endpoint, times: &DialTimes) {
-        let limits = endpoint.get_limits();
+    /// If `endpoint` has no link that sends, dials its other admitted nodes: its presumed leader after `delay`, and
+    /// the others `secondary_delay` later. A follower dials other members only for its passive links.
+    fn restart_dialers(&mut self, endpoint: Endpoint, delay: Duration, secondary_delay: Duration) {
+        let (limits, start) = (endpoint.get_limits(), Instant::now() + delay);
         let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
         if state.get_sending_link().is_some() {
             return;
@@ -210,13 +209,10 @@ impl Transport {
             Endpoint::Sibling(_) => DialRole::Sibling,
         });
         let dialers = targets.into_iter().map(|(remote, address)| {
-            let (start, role) = match first_role.take() {
-                Some(role) => (times.primary, role),
-                None => {
-                    let (refusals, start) = (refusals.clone(), times.latest_secondary);
-                    (times.earliest_secondary, DialRole::Secondary { refusals, start })
-                }
-            };
+            let role = first_role.take().unwrap_or_else(|| DialRole::Secondary {
+                refusals: refusals.clone(),
+                start: start + secondary_delay,
+            });
             (remote, self.connector.spawn_dialer(remote, address.clone(), start, role))
         });
         state.dialers = dialers.collect();

@@ -1,4 +1,4 @@
-//! Decides when other members are dialed.
+//! Paces the dials to members that have not answered.
 //!
 //! A dialer's first attempt starts at once, because a failover waits for it. If the retries did too, all that
 //! began during an outage would succeed in the same second, and their handshakes would take the cores of the
@@ -17,59 +17,6 @@ pub(super) const PERMIT_TIME: Duration = Duration::from_secs(1);
 pub(super) const PRIMARY_PERMIT_COUNT: usize = 8;
 /// The permits for all other retries, which must leave the cores to the links between leaders.
 pub(super) const SECONDARY_PERMIT_COUNT: usize = 2;
-
-/// How much later than a member's presumed leader its other nodes are dialed. It is about the time that a new
-/// leader's handshakes with all leaders take.
-const SECONDARY_DELAY_PER_MEMBER: Duration = Duration::from_millis(3);
-/// How long after it has begun to lead or stand by a node may hold links to nodes that failed together with its sibling.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(5);
-/// How long a new process waits for a sibling that leads, before it dials other members without leading. It exceeds
-/// the sibling's longest delay between dials.
-const SIBLING_WAIT: Duration = Duration::from_millis(400);
-
-/// When the dialers of one endpoint make their first attempts.
-#[derive(Debug, PartialEq)]
-pub(super) struct DialTimes {
-    pub primary: Instant,
-    /// The time for the secondary dialers if the primary one has been refused.
-    pub earliest_secondary: Instant,
-    pub latest_secondary: Instant,
-}
-
-/// What decides the [`DialTimes`] for other members. Of two nodes, the one that became active later opens the link.
-pub(super) struct DialSchedule {
-    started_at: Instant,
-    /// When the node last began to lead or stand by.
-    pub activated_at: Instant,
-}
-
-impl DialSchedule {
-    pub fn new(now: Instant) -> Self {
-        Self { started_at: now, activated_at: now }
-    }
-
-    /// Returns the times for a node that has become active, or has new routes.
-    pub fn plan_first_dials(
-        &self,
-        now: Instant,
-        member_count: usize,
-        is_leading: bool,
-    ) -> DialTimes {
-        let primary = if is_leading { now } else { now.max(self.started_at + SIBLING_WAIT) };
-        let latest_secondary = primary + SECONDARY_DELAY_PER_MEMBER * member_count as u32;
-        DialTimes { primary, earliest_secondary: primary, latest_secondary }
-    }
-
-    /// Returns the times from `start` on for a member whose link has closed. Its next leader dials every member, and
-    /// dials in the other direction would double that node's handshakes. But it dials none to which it has a stale link.
-    pub fn plan_redials(&self, start: Instant, member_count: usize) -> DialTimes {
-        let secondary = match start < self.activated_at + TAKEOVER_DURATION {
-            true => start,
-            false => start + SECONDARY_DELAY_PER_MEMBER * member_count as u32,
-        };
-        DialTimes { primary: start, earliest_secondary: secondary, latest_secondary: secondary }
-    }
-}
 
 /// The permits of one node. Clones share them, and each kind is granted in the order of the requests.
 #[derive(Clone)]

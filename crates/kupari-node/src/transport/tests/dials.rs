@@ -74,27 +74,6 @@ async fn secondary_dialer_starts_at_a_refusal_or_after_its_delay() {
 }
 
 #[tokio::test]
-async fn new_process_that_stands_by_waits_for_its_sibling_before_it_dials() {
-    let (fixture, start) = (Fixture::new(2), Instant::now());
-    let (mut dialed_nodes, _listeners) = fixture.spawn_closing_listeners();
-    let node = fixture.start_follower(0, 0);
-    node.run_command(|transport| transport.set_standby(true));
-    timeout(TIMEOUT, dialed_nodes.recv()).await.unwrap();
-    assert!(start.elapsed() > Duration::from_millis(250), "{:?}", start.elapsed());
-}
-
-#[test]
-fn only_a_node_that_has_just_taken_over_redials_all_nodes_of_a_member_at_once() {
-    let activated_at = Instant::now();
-    for (active_s, expected_delay_ms) in [(1, 0), (60, 900)] {
-        let start = activated_at + Duration::from_secs(active_s);
-        let times = DialSchedule::new(activated_at).plan_redials(start, 300);
-        assert_eq!(times.primary, start);
-        assert_eq!((times.earliest_secondary - start).as_millis(), expected_delay_ms);
-    }
-}
-
-#[tokio::test]
 async fn follower_dials_only_the_leaders_that_its_own_leader_reaches() {
     let fixture = Fixture::new(4);
     let (mut dialed_nodes, _listeners) = fixture.spawn_closing_listeners();
