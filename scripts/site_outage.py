@@ -90,6 +90,8 @@ def run_cycles(network: SiteNetwork, arguments: argparse.Namespace) -> None:
             set_outage(network, arguments.fault, is_down=events[offset_s] == "outage")
     bench.wait(timeout=180)
     network.stop_processes()
+    logs = [(node.directory / "server.log").read_text() for node in network.nodes]
+    print(f"handovers: {sum(log.count('handing over') for log in logs)}")
 
     payments = [it for it in network.read_payments() if FAILING_SITE not in (it.payer % 3, it.payee % 3)]
     print("time, s  p50, ms  p99, ms  dialed  accepted  segments    cores")
