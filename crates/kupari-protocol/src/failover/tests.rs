@@ -256,3 +256,18 @@ fn header_in_a_reply_counts_only_if_the_member_has_signed_it() {
         replies.map(|(witness, signed)| caller.check_new_header(AccountId(witness), signed));
     assert_eq!(results, [false, false, true, false, false, true]);
 }
+
+#[test]
+fn follower_counts_a_passive_link_toward_its_uplink_only_after_an_answer() {
+    let membership = TestNetwork::new(4, 0).membership;
+    let mut rng = rand::SeedableRng::seed_from_u64(0);
+    let (mut uplink, mut effects) = (UplinkMonitor::default(), VecDeque::new());
+    (1..4).for_each(|member| uplink.add_connected(AccountId(member)));
+    uplink.confirm_passive_links(1, &mut effects);
+    assert_eq!(effects.len(), 3);
+    for (member, expected_uplink) in [(1, false), (2, true)] {
+        uplink.handle_pong(AccountId(member));
+        let has_uplink = uplink.advance(0, &membership, (PAIR, 1), &mut rng, &mut effects);
+        assert_eq!(has_uplink, expected_uplink);
+    }
+}

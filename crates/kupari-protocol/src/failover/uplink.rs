@@ -36,6 +36,8 @@ const MAX_CONNECTING_TICKS: u32 = 28;
 pub(crate) struct UplinkMonitor {
     /// The other members to whose leaders this node has links.
     pub connected: BTreeSet<AccountId>,
+    /// The members whose links were open before the measurement began, and have yet to carry an answer.
+    unconfirmed: BTreeSet<AccountId>,
     /// The other members of which a standby node has answered.
     answered: BTreeSet<AccountId>,
     has_had_quorum: bool,
@@ -60,6 +62,17 @@ impl UplinkMonitor {
     pub fn add_connected(&mut self, member: AccountId) {
         self.connected.insert(member);
         self.answered.remove(&member);
+        self.unconfirmed.remove(&member);
+    }
+
+    /// Pings all connected members if the measurement is about to begin, and counts each only once it has answered. A
+    /// follower's passive links may be dead, and it would then take over from a leader whose uplink is no worse.
+    pub fn confirm_passive_links(&mut self, replica: ReplicaId, effects: &mut VecDeque<Effect>) {
+        if self.next_tick_ms.is_none() {
+            self.unconfirmed = self.connected.clone();
+            let create_ping = |&to| create_send(to, FailoverMessage::Ping(replica));
+            effects.extend(self.unconfirmed.iter().map(create_ping));
+        }
     }
 
     /// Returns whether the number of connected members is still growing toward a first quorum.
@@ -78,6 +91,7 @@ impl UplinkMonitor {
 
     pub fn handle_pong(&mut self, from: AccountId) {
         (self.has_pong, self.silent_tick_count) = (true, 0);
+        self.unconfirmed.remove(&from);
         if !self.connected.contains(&from) {
             self.answered.insert(from);
         }
@@ -152,7 +166,8 @@ impl UplinkMonitor {
 
     /// Returns the number of members, this one included, of which the node reaches any node.
     pub fn count_reached_members(&self) -> usize {
-        1 + self.connected.len() + self.answered.len()
+        let unconfirmed_count = self.unconfirmed.intersection(&self.connected).count();
+        1 + self.connected.len() - unconfirmed_count + self.answered.len()
     }
 
     pub fn get_deadline_ms(&self) -> u64 {

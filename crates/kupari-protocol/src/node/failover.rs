@@ -166,6 +166,9 @@ impl<H: HistoryStore> Node<H> {
             let pending =
                 self.committed.outbox().pending().first().filter(|_| self.leader.is_some());
             self.uplink.set_pending_index(pending.map(|batch| batch.header.index));
+            if self.replica.get_leader().is_some_and(|leader| leader != self.options.replica) {
+                self.uplink.confirm_passive_links(self.options.replica, effects);
+            }
             has_uplink =
                 self.uplink.advance(now_ms, &self.membership, node, &mut self.rng, effects);
         } else {
