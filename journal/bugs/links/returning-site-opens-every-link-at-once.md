@@ -9,6 +9,6 @@ that stood by, and of followers with passive links. Followers also accepted ever
 
 **Fix.** Retries share a few permits, leaders first. A follower accepts no dial, and dials only a leader that its own leader has reached, some seconds later. See [the decision](../../decisions/paced-dials.md).
 
-**Cost.** A returning leader needs about 2 s for its links instead of 1 s, by estimate for 300 members. While 99 members are down, a link that only one end can dial is retried every 12 s instead of 4 s.
+**Cost.** A returning leader needs about 3 s for its links instead of 1 s, by estimate for 300 members. While 99 members are down, a link that only one end can dial is retried every 25 s instead of 4 s.
 
 **Tests.** `transport/tests/dials.rs` in `kupari-node`. `scripts/site_outage.py` measures it.

@@ -102,6 +102,7 @@ impl Transport {
             (0..TICKS_PER_WAKEUP).for_each(|_| self.close_dead_links());
         }
         self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
+        self.connector.retry_budget.set_quorum(self.has_quorum_of_links());
         self.ping_contested_links();
         self.measure_quorum_distance();
         self.start_passive_dials(now);
@@ -109,6 +110,14 @@ impl Transport {
         if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
             self.apply_policy();
         }
+    }
+
+    fn has_quorum_of_links(&self) -> bool {
+        let peers =
+            self.endpoints.iter().filter(|(endpoint, _)| matches!(endpoint, Endpoint::Peer(_)));
+        let links = peers.filter_map(|(_, state)| state.get_sending_link());
+        let quorum_size = self.connector.handshaker.membership.get().committee.quorum_size();
+        1 + links.filter(|link| !link.is_stalled()).count() >= quorum_size
     }
 
     /// Passes a tick to the schedulers, and closes the links that they report.

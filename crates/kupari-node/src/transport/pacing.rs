@@ -6,6 +6,7 @@
 //! [`PERMIT_TIME`]. That limits both the failing attempts per second and the handshakes in progress.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -24,17 +25,28 @@ pub(super) struct RetryBudget {
     primary: Arc<Semaphore>,
     secondary: Arc<Semaphore>,
     is_leading: watch::Sender<bool>,
+    has_quorum: Arc<AtomicBool>,
 }
 
 impl RetryBudget {
     pub fn new() -> Self {
         let [primary, secondary] = [PRIMARY_PERMIT_COUNT, SECONDARY_PERMIT_COUNT]
             .map(|permit_count| Arc::new(Semaphore::new(permit_count)));
-        Self { primary, secondary, is_leading: watch::Sender::new(false) }
+        Self {
+            primary,
+            secondary,
+            is_leading: watch::Sender::new(false),
+            has_quorum: Arc::default(),
+        }
     }
 
     pub fn set_leading(&self, is_leading: bool) {
         self.is_leading.send_replace(is_leading);
+    }
+
+    /// With links to a quorum, the node carries payments, and a retry takes two primary permits.
+    pub fn set_quorum(&self, has_quorum: bool) {
+        self.has_quorum.store(has_quorum, Ordering::Relaxed);
     }
 
     /// Returns a secondary permit instead while the node does not lead.
@@ -45,7 +57,8 @@ impl RetryBudget {
             () = async { drop(is_leading.wait_for(|&is_leading| is_leading).await) } => {}
             permit = self.acquire_secondary_permit() => return permit,
         }
-        self.primary.clone().acquire_owned().await.ok()
+        let permit_count = 1 + u32::from(self.has_quorum.load(Ordering::Relaxed));
+        self.primary.clone().acquire_many_owned(permit_count).await.ok()
     }
 
     async fn acquire_secondary_permit(&self) -> Option<OwnedSemaphorePermit> {

@@ -59,6 +59,17 @@ async fn node_that_stands_by_gets_the_primary_permits_as_soon_as_it_leads() {
     }
 }
 
+#[tokio::test]
+async fn leader_with_a_quorum_has_half_as_many_retries_in_progress() {
+    let budget = RetryBudget::new();
+    budget.set_leading(true);
+    budget.set_quorum(true);
+    let mut role = DialRole::Primary(tokio::sync::watch::Sender::new(()));
+    let permits =
+        Vec::from_iter(std::iter::from_fn(|| role.acquire_permit(&budget).now_or_never()?));
+    assert_eq!(permits.len(), PRIMARY_PERMIT_COUNT / 2);
+}
+
 #[tokio::test(start_paused = true)]
 async fn secondary_dialer_starts_at_a_refusal_or_after_its_delay() {
     let delay = Duration::from_millis(900);
