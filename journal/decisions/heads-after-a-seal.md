@@ -15,4 +15,7 @@ that only the ledger has, or a seal has omitted payments that it has applied. Th
 `RestoreBase` makes the choice from the two views, because a view does not say how a seal has ended. The request for the heads now names the new block, so the view is not sent again, and the core gets the same heads,
 which saves it a further request. The ledger also compresses each view once with zstd. The file's format is the same. A ledger of version 8 takes only a whole cut, so nodes store that until version 9 is active.
 
+**Result.** With 300 members on 100 two-core machines at 6,000 payments/s, one run with a departure, a key replacement and five admissions had a worst p99 of 1.0 s in a 5 s window. That build had other changes too,
+and the two changes here were not measured apart. With 60 members and a ledger limited to 6 Mbit/s, a departure took 14 s instead of 49 s, and the ledger sent 1.9 MB instead of 13.1 MB meanwhile (one run each).
+
 **Cost.** A restore now depends on the member's state for the other heads, as it does between seals. If a member is restored from an older backup, its later `ledger-cut` no longer makes up for that, and another member must supply them.

@@ -105,6 +105,8 @@ Following a hidden aggregator every 100 ms instead of every 250 ms gave no gain 
 
 ## What is open
 
+A [later decision](side-bundles-under-attack.md) removed further causes.
+
 - Under `minority`, half of the honest members get most batches through cuts, and the substitute's rounds need all of them. No design that removes that work was built.
 - Every slot owner must find the invalid shares again. Signed shares would let all members ban their senders at once.
 - A payee repeats its receipt query every 750 ms, and each repetition queues another copy of the page on a thin link. That failed the check of drained queues in seeds 503 and 713 of

@@ -13,6 +13,7 @@
 mod delegation;
 mod round;
 mod solo;
+mod standby;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use kupari_types::{
 use self::delegation::Delegation;
 use self::round::{BundleRound, Origin};
 use self::solo::SoloRounds;
+use self::standby::Standby;
 use self::suspects::Suspects;
 use self::ticker::Ticker;
 use super::endorser::MAX_REDUCTION_COUNT;
@@ -38,7 +40,7 @@ use super::relay::Relay;
 use super::shares::ShareCheck;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
-use crate::chain::pacemaker::Pacemaker;
+use crate::chain::pacemaker::{BUSY_PAYER_COUNT, Pacemaker};
 use crate::chain::rules::{Validation, validate_batch};
 use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, Objection, PeerMessage};
@@ -81,6 +83,7 @@ pub(crate) struct Aggregator {
     /// Oldest first.
     rounds: Vec<BundleRound>,
     suspects: Suspects,
+    standby: Standby,
     /// By payer, the highest index in a certified bundle of this aggregator.
     certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
@@ -99,6 +102,7 @@ impl Aggregator {
             solo_rounds: SoloRounds::default(),
             rounds: Vec::new(),
             suspects: Suspects::default(),
+            standby: Standby::default(),
             certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
             delegation: Delegation::default(),
@@ -330,8 +334,12 @@ impl Aggregator {
         relay: &Relay,
     ) -> Vec<VerifiedCertificate> {
         let (mut certificates, mut index) = (Vec::new(), 0);
+        let searching_root = self.select_searching_round(step);
         while let Some(round) = self.rounds.get_mut(index) {
             index += 1;
+            if round.shares.is_searching() && Some(round.root) != searching_root {
+                continue;
+            }
             match round.shares.check_shares(&step.membership, &round.root, |signer| {
                 relay.is_recent_signer(signer)
             }) {
@@ -351,6 +359,17 @@ impl Aggregator {
             step.wake_at(0);
         }
         certificates
+    }
+
+    /// Returns the root of the one round that may search for invalid shares in this step. The same members spoil all
+    /// rounds in flight, and each ban spares the other rounds that part of the search.
+    fn select_searching_round(&mut self, step: &Step) -> Option<Digest> {
+        for round in self.rounds.iter_mut() {
+            round.shares.discard_shares(|it| step.peers.is_banned(it, step.now_ms()));
+        }
+        let quorum_size = step.membership.committee.quorum_size();
+        let searching = self.rounds.iter().filter(|round| round.shares.is_searching());
+        searching.min_by_key(|round| round.shares.get_share_count() < quorum_size).map(|it| it.root)
     }
 
     /// Reduces the round at `index` if objections block it: at once if they have proof, and otherwise
@@ -420,6 +439,22 @@ impl Aggregator {
         self.queue.forget_sent(&bundle.batches);
     }
 
+    /// Returns the aggregator that serves many payers, if this one serves few.
+    fn find_busy_aggregator(
+        &self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+    ) -> Option<AccountId> {
+        ranking.find_busiest(step).filter(|&busiest| {
+            busiest != step.member
+                && step.now_ms() < pacemaker.get_serving_until_ms()
+                && ranking.select_aggregator(step) != step.member
+                && !self.ticker.is_busy(step.now_ms())
+                && self.queue.count_waiting_payers() < BUSY_PAYER_COUNT
+        })
+    }
+
     fn take_shared_batches(
         &mut self,
         step: &mut Step,
@@ -430,8 +465,11 @@ impl Aggregator {
         if !self.ticker.poll_tick(step) {
             return Vec::new();
         }
+        let busy_aggregator = self.find_busy_aggregator(step, pacemaker, ranking);
+        self.standby.advance(step);
         let is_excluded = |payer| {
             self.suspects.is_excluded(payer, step.now_ms())
+                || busy_aggregator.is_some() && self.standby.is_waiting(payer)
                 || chain.has_conflicting_headers(step, payer)
         };
         let open_rounds = self.rounds.iter().filter(|round| round.deadline_ms.is_some());
@@ -440,7 +478,11 @@ impl Aggregator {
             open_batches.filter(|it| it[0].header().payer.is_light()).map(Vec::len).sum();
         let max_light_count = MAX_OPEN_LIGHT_COUNT.saturating_sub(light_count);
         let max_light_count = max_light_count.min(MAX_OPEN_LIGHT_COUNT / 2);
-        let batches = self.queue.take_batches(step, chain, max_light_count, is_excluded);
+        let mut batches = self.queue.take_batches(step, chain, max_light_count, is_excluded);
+        if let Some(aggregator) = busy_aggregator {
+            let forwarded = self.standby.forward_batches(step, pacemaker, aggregator, &mut batches);
+            self.queue.requeue_batches(&forwarded);
+        }
         let payer_count = iter_chains(&batches).count();
         self.ticker.finish_tick(step, pacemaker, payer_count);
         if payer_count > 0 && ranking.is_likely_primary(step, step.member) {

@@ -21,7 +21,8 @@
 //! A payer that has left the turn's primary follows the [active] aggregator with the most payers, and
 //! takes the next one in the ranking only if there is none. So the first slot owner that certifies late batches
 //! becomes the **substitute** for the rest of the turn, and is the first choice if the next primary fails too.
-//! A resignation does not bring the payer back to the ranking, because the successor may be an accomplice.
+//! Neither a resignation nor a report of poor links brings the payer back to the ranking, because the successor may
+//! be an accomplice.
 //!
 //! A bad aggregator can be active too, by serving some payers or its accomplices. So with each recent
 //! [failure](Failure), a payer follows fewer of those that have not certified its own batches.
@@ -196,9 +197,12 @@ impl Ranking {
     }
 
     fn iter_reachable_from(&self, step: &Step, position: u64) -> impl Iterator<Item = AccountId> {
+        self.iter_order_from(position).filter(|&member| self.is_available(step, member))
+    }
+
+    fn iter_order_from(&self, position: u64) -> impl Iterator<Item = AccountId> {
         let (earlier, later) = self.order.split_at((position % self.order.len() as u64) as usize);
-        let members = later.iter().chain(earlier).copied();
-        members.filter(|&member| self.is_available(step, member))
+        later.iter().chain(earlier).copied()
     }
 
     /// Returns whether this member skips the turn of one to which it has no link, or of which it has no report.
@@ -235,6 +239,11 @@ impl Ranking {
     }
 
     pub fn select_aggregator(&self, step: &Step) -> AccountId {
+        if self.has_late_primary_withdrawn(step)
+            && let Some(substitute) = self.find_substitute(step)
+        {
+            return substitute;
+        }
         for (position, member) in self.iter_reachable(step, 0).enumerate() {
             let penalty = self.get_penalty(step, member);
             if penalty.is_late() && member != step.member {
@@ -245,6 +254,15 @@ impl Ranking {
             }
         }
         step.member
+    }
+
+    /// Returns whether a late aggregator precedes the primary, and has given up its turn by reporting poor links.
+    fn has_late_primary_withdrawn(&self, step: &Step) -> bool {
+        let members = self.iter_order_from(self.get_turn(step));
+        members.take_while(|&member| !self.is_available(step, member)).any(|member| {
+            step.peers.is_reachable(member, step.now_ms())
+                && self.get_penalty(step, member).is_late()
+        })
     }
 
     /// Returns whether `member` is the aggregator of the payers for which none has been late.
@@ -291,14 +309,18 @@ impl Ranking {
 
     /// Returns whether `member` has certified nothing lately, while most payers have needed a substitute.
     pub fn is_on_probation(&self, step: &Step, member: AccountId) -> bool {
-        let busiest = self.active.iter(step.now_ms()).next();
         !self.active.contains(step.now_ms(), member)
-            && busiest.is_some_and(|busiest| !self.is_ranked_high(step, busiest.member))
+            && self.find_busiest(step).is_some_and(|busiest| !self.is_ranked_high(step, busiest))
     }
 
     /// Counts the aggregators that have lately certified bundles, up to four.
     pub fn count_active(&self, step: &Step) -> usize {
         self.active.iter(step.now_ms()).count()
+    }
+
+    /// Returns the aggregator that has lately certified batches of the most payers.
+    pub fn find_busiest(&self, step: &Step) -> Option<AccountId> {
+        self.active.iter(step.now_ms()).next().map(|busiest| busiest.member)
     }
 
     fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
@@ -367,9 +389,7 @@ impl Ranking {
 
     /// Iterates over the members whose turns precede this member's, from the current turn on.
     fn iter_predecessors(&self, step: &Step) -> impl Iterator<Item = AccountId> {
-        let position = (self.get_turn(step) % self.order.len() as u64) as usize;
-        let members = self.order[position..].iter().chain(&self.order[..position]);
-        members.copied().take_while(|&member| member != step.member)
+        self.iter_order_from(self.get_turn(step)).take_while(|&member| member != step.member)
     }
 
     /// Gives up this member's turn, and those in which it would stand in for others.
@@ -438,9 +458,10 @@ impl Ranking {
             false => self.iter_failures(step).any(|it| it.censor == Some(aggregator)),
         };
         let penalty = self.update_penalty(step, aggregator);
+        // Another member may have forwarded the own batch, so that overcomes the distrust only once.
         if penalty.return_count < MAX_RETURN_COUNT
             && step.now_ms() >= penalty.return_ms
-            && (has_own_batch || !is_distrusted)
+            && (has_own_batch && penalty.return_count == 0 || !is_distrusted)
         {
             penalty.late_until_turn = 0;
             penalty.return_count += 1;
@@ -453,6 +474,7 @@ mod tests {
     use kupari_types::testing::TestNetwork;
 
     use super::*;
+    use crate::message::{Distance, LinkQuality, LinkReport};
 
     #[test]
     fn reordered_certificate_does_not_return_the_turn() {
@@ -547,6 +569,27 @@ mod tests {
         ranking.mark_late(&step, members[0], 0);
         ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
         ranking.mark_resigned(&step, members[0], u64::MAX);
+        assert_eq!(ranking.select_aggregator(&step), members[12]);
+    }
+
+    #[test]
+    fn late_payer_stays_with_its_substitute_when_the_primary_reports_poor_links() {
+        let network = TestNetwork::new(16, 0);
+        let (mut step, mut ranking) =
+            (Step::from_test_network(&network), Ranking::new(&network.membership));
+        let store_report = |ranking: &mut Ranking, member, quality| {
+            let distances = vec![Distance::from_ms(1); 16];
+            let report = LinkReport { distances, broadcast_delay_ms: 0, quality };
+            ranking.topology.store_report(member, report.into()).unwrap();
+        };
+        for member in network.membership.registry.accounts() {
+            store_report(&mut ranking, member, LinkQuality::Good);
+        }
+        let members = start_turn(&mut step, &ranking);
+        ranking.handle_certificate(&step, members[12], &AccountSet::from_iter([step.member]));
+        store_report(&mut ranking, members[0], LinkQuality::LowBandwidth);
+        assert_eq!(ranking.select_aggregator(&step), members[1]);
+        ranking.mark_late(&step, members[0], 0);
         assert_eq!(ranking.select_aggregator(&step), members[12]);
     }
 

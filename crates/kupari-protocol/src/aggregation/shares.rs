@@ -13,6 +13,12 @@ type Share = (AccountId, Endorsement);
 /// pairing check, and every member waits while the aggregator does it.
 const CHUNK_SIZE: usize = 16;
 
+#[cfg(test)]
+thread_local! {
+    /// The groups of shares that this thread has checked, by which tests measure work.
+    pub(crate) static CHECK_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 fn add_shares(membership: &Membership, shares: &[Share]) -> Option<Endorsement> {
     membership
         .registry
@@ -71,6 +77,27 @@ impl ShareCollector {
         self.0
             .values()
             .any(|shares| !shares.unchecked.is_empty() || !shares.suspect_groups.is_empty())
+    }
+
+    /// Returns whether a sum has failed its check, and the search for the invalid shares is under way.
+    pub fn is_searching(&self) -> bool {
+        self.0.values().any(|shares| !shares.suspect_groups.is_empty())
+    }
+
+    /// Drops the unverified shares of the members that another search has exposed, if this one would have to find them too.
+    pub fn discard_shares(&mut self, is_banned: impl Fn(AccountId) -> bool) {
+        for shares in self.0.values_mut().filter(|shares| shares.has_failed_check) {
+            let unchecked_count = shares.unchecked.len();
+            for group in shares.suspect_groups.iter_mut().chain([&mut shares.unchecked]) {
+                for (signer, _) in group.extract_if(.., |share| is_banned(share.0)) {
+                    shares.candidates.remove(signer);
+                }
+            }
+            shares.suspect_groups.retain(|group| !group.is_empty());
+            if shares.unchecked.len() < unchecked_count {
+                shares.chunk_sums.clear();
+            }
+        }
     }
 
     /// Like [`Self::check_shares`], however few the unchecked shares are.
@@ -199,6 +226,8 @@ impl EpochShares {
             }
         };
         let signers = MemberSet::from_iter(group.iter().map(|&(signer, _)| signer));
+        #[cfg(test)]
+        CHECK_COUNT.set(CHECK_COUNT.get() + 1);
         let is_valid = sum.is_some_and(|sum| verified.add_group(membership, &signers, sum));
         self.has_failed_check |= !is_valid;
         match *group {

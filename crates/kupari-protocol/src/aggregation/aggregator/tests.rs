@@ -1,7 +1,10 @@
+use kupari_types::crypto::Signer;
 use kupari_types::legacy::MAX_BATCH_PAYMENTS;
 use kupari_types::testing::TestNetwork;
 
 use super::*;
+use crate::Effect;
+use crate::aggregation::shares::CHECK_COUNT;
 use crate::chain::apply::apply_certified;
 
 #[test]
@@ -87,4 +90,70 @@ fn submission_without_its_parent_causes_no_request_once_the_cut_has_that() {
         chain.fetch_queue.remove_obsolete(cut, |_| true);
         assert_eq!(chain.fetch_queue.front(), expected);
     }
+}
+
+#[test]
+fn standby_forwards_a_lone_batch_and_bundles_it_only_once_that_is_overdue() {
+    let (network, payer, primary) = (TestNetwork::new(31, 10), AccountId(1), AccountId(2));
+    let mut step = Step::from_test_network(&network);
+    let (chain, mut ranking) =
+        (&mut Chain::from_test_step(&step), Ranking::new(&network.membership));
+    let (mut pacemaker, mut aggregator) =
+        (Pacemaker::new(&step.tuning, 31), Aggregator::new(&step));
+    let members = AccountSet::from_iter(network.membership.registry.accounts());
+    members.iter().for_each(|member| step.peers.set_connected(member, true));
+    while ranking.select_aggregator(&step) != primary {
+        step.now.unix_ms += step.tuning.rotation_ms;
+    }
+    let batch = Arc::new(network.create_batch(step.state().cut(), payer, &[]));
+    aggregator.queue.insert_batch(&mut step, chain, payer, batch.clone());
+    let mut advance_until_bundle = |step: &mut Step, duration_ms| {
+        (0..duration_ms).find_map(|_| {
+            step.now.monotonic_ms += 1;
+            ranking.handle_certificate(step, primary, &members);
+            pacemaker.handle_certificate(step.now_ms(), members.len(), true);
+            aggregator.ticker.schedule_tick(step, &pacemaker, &ranking, true, false, || 1);
+            Some(aggregator.take_shared_batches(step, chain, &pacemaker, &ranking))
+                .filter(|it| !it.is_empty())
+        })
+    };
+    let submission = PeerMessage::from(AggregationMessage::Submit(batch.clone()));
+    let count_forwarded = |step: &Step| {
+        let is_forwarded = |effect: &&Effect| matches!(effect, Effect::SendPeer { to, message } if *to == primary && *message == submission);
+        step.effects.iter().filter(is_forwarded).count()
+    };
+    while count_forwarded(&step) == 0 {
+        assert_eq!(advance_until_bundle(&mut step, 1), None);
+    }
+    assert_eq!(advance_until_bundle(&mut step, 200), None);
+    assert_eq!(advance_until_bundle(&mut step, 1_000), Some(vec![batch]));
+    assert_eq!(count_forwarded(&step), 1);
+}
+
+#[test]
+fn rounds_in_flight_share_one_search_for_invalid_shares() {
+    let count_checks = |round_count: u32| {
+        let network = TestNetwork::new(31, 10);
+        let mut step = Step::from_test_network(&network);
+        let (pacemaker, mut aggregator) =
+            (Pacemaker::new(&step.tuning, 31), Aggregator::new(&step));
+        let (membership, ranking) = (&network.membership, Ranking::new(&network.membership));
+        for payer in (0..round_count).map(AccountId) {
+            let batches = vec![Arc::new(network.create_batch(step.state().cut(), payer, &[]))];
+            aggregator.start_round(&mut step, &pacemaker, Bundle { batches }.into(), None);
+            let root = aggregator.rounds[payer.index()].root;
+            let message = Certificate::get_endorsed_message(membership, &root);
+            for member in membership.registry.accounts() {
+                let signed = if member.0 % 3 == 1 { &root } else { &message };
+                let share = network.keys[member.index()].endorse(signed);
+                aggregator.handle_endorsement(&mut step, &ranking, member, &root, 0, share);
+            }
+        }
+        CHECK_COUNT.set(0);
+        while !aggregator.rounds.is_empty() {
+            aggregator.collect_shares(&mut step, &ranking, &Relay::default());
+        }
+        CHECK_COUNT.get()
+    };
+    assert!(count_checks(8) < 2 * count_checks(1));
 }

@@ -6,7 +6,7 @@ use kupari_types::AccountId;
 
 use crate::aggregation::ranking::Ranking;
 use crate::chain::pacemaker::ticks::TickReport;
-use crate::chain::pacemaker::{PLAN_LIFETIME_MS, Pacemaker, TICKING_PAYER_COUNT};
+use crate::chain::pacemaker::{BUSY_PAYER_COUNT, PLAN_LIFETIME_MS, Pacemaker, TICKING_PAYER_COUNT};
 use crate::step::Step;
 
 /// How soon batches that could not be bundled are tried again at first. The delay doubles up to a quarter of a timeout.
@@ -158,6 +158,11 @@ impl Ticker {
 
     fn is_bundling(&self, now_ms: u64) -> bool {
         self.previous.is_some_and(|(time_ms, _)| now_ms < time_ms + 2 * self.interval_ms)
+    }
+
+    /// Returns whether the latest bundle is recent and had many payers.
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        self.is_bundling(now_ms) && self.previous.is_some_and(|it| it.1 >= BUSY_PAYER_COUNT)
     }
 
     fn update_interval(&mut self, now_ms: u64, pacemaker: &Pacemaker) {

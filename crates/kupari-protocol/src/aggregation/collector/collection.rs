@@ -119,6 +119,7 @@ impl Collection {
     fn verify_shares(&mut self, step: &mut Step, relay: &Relay) -> Option<VerifiedCertificate> {
         (self.sum_count, self.has_unsent_shares) =
             (self.sum_count.max(QUICK_SUM_INTERVALS_MS.len()), true);
+        self.shares.discard_shares(|it| step.peers.is_banned(it, step.now_ms()));
         match self
             .shares
             .check_all_shares(&step.membership, &self.root, |it| relay.is_recent_signer(it))

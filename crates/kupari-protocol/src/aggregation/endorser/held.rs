@@ -121,9 +121,17 @@ impl HeldBundle {
             return true;
         }
         if step.poll_deadline(*fetch_ms) {
+            // Anybody can send a bundle that is ahead. So only an expected aggregator goes first, and
+            // another one's bundle waits for the certificates that are on their way.
+            let is_expected = ranking.is_expected(step, self.aggregator);
+            if let Some(due_ms) = self.deferral_ms.filter(|&it| !is_expected && step.now_ms() < it)
+            {
+                *fetch_ms = due_ms;
+                step.wake_at(due_ms);
+                return false;
+            }
             note_deferred_batch(step, chain, &self.bundle.batches[*reached_count]);
-            // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
-            if ranking.is_expected(step, self.aggregator) {
+            if is_expected {
                 chain.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
             } else {
                 chain.fetch_queue.push(self.aggregator, FetchReason::Unknown);

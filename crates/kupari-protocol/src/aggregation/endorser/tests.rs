@@ -193,3 +193,16 @@ fn flooders_get_a_fixed_rate_and_a_payer_that_collects_its_own_quorum_passes_the
         assert!(fixture.step.state().get_lock(AccountId(payer)).is_some(), "{payment_count}");
     }
 }
+
+#[test]
+fn bundle_of_an_unexpected_aggregator_causes_no_request_before_the_deferral_delay() {
+    let mut fixture = Fixture::new(MEMBER_COUNT);
+    let (payer, mut cut) = (AccountId(1), fixture.step.state().cut().clone());
+    fixture.network.pay(&mut cut, payer, &[]);
+    let batch = fixture.network.create_batch(&cut, payer, &[(AccountId(2), 1)]);
+    fixture.receive_bundle(3, vec![batch.into()]);
+    fixture.count_validated_batches(fixture.pacemaker.get_deferral_delay_ms() - 1);
+    assert_eq!(fixture.chain.fetch_queue.front(), None);
+    fixture.count_validated_batches(1);
+    assert_eq!(fixture.chain.fetch_queue.front(), Some(AccountId(3)));
+}
