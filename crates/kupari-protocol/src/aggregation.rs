@@ -245,11 +245,6 @@ impl Aggregation {
         self.own_certificates = aggregator.collect_shares(step, ranking, relay);
         self.own_certificates.extend(collector.advance(step, ranking, relay));
         aggregator.solo_rounds.has_backlog = endorser.has_unexpected_backlog();
-        let is_new =
-            !ranking.is_active(step, step.member) && ranking.select_aggregator(step) != step.member;
-        aggregator.deferred_until_ms =
-            (endorser.find_slot_bundle_ms(step, ranking).filter(|_| is_new))
-                .map(|it| it + 2 * pacemaker.get_round_ms());
         let bundles = aggregator.advance(step, chain, pacemaker, ranking);
         if let Some(largest) = bundles.iter().max_by_key(|bundle| bundle.batches.len())
             && ranking.select_aggregator(step) == step.member

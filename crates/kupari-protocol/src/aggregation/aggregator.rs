@@ -84,8 +84,6 @@ pub(crate) struct Aggregator {
     rounds: Vec<BundleRound>,
     suspects: Suspects,
     standby: Standby,
-    /// Set while the large bundle of another slot is in flight.
-    pub deferred_until_ms: Option<u64>,
     /// By payer, the highest index in a certified bundle of this aggregator.
     certified_indexes: BTreeMap<AccountId, u64>,
     ticker: Ticker,
@@ -105,7 +103,6 @@ impl Aggregator {
             rounds: Vec::new(),
             suspects: Suspects::default(),
             standby: Standby::default(),
-            deferred_until_ms: None,
             certified_indexes: BTreeMap::new(),
             ticker: Ticker::default(),
             delegation: Delegation::default(),
@@ -466,10 +463,6 @@ impl Aggregator {
         ranking: &Ranking,
     ) -> Vec<Arc<Batch>> {
         if !self.ticker.poll_tick(step) {
-            return Vec::new();
-        }
-        let latest_ms = self.ticker.waiting_since_ms + 2 * pacemaker.get_round_ms();
-        if self.deferred_until_ms.is_some_and(|it| !step.poll_deadline(it.min(latest_ms))) {
             return Vec::new();
         }
         let busy_aggregator = self.find_busy_aggregator(step, pacemaker, ranking);

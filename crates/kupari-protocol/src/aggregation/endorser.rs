@@ -252,17 +252,6 @@ impl Endorser {
         }))
     }
 
-    /// Returns when the latest large bundle of another slot's owner arrived.
-    pub fn find_slot_bundle_ms(&self, step: &Step, ranking: &Ranking) -> Option<u64> {
-        let is_from_slot = |it: &&HeldBundle| {
-            it.aggregator != step.member
-                && it.bundle.batches.len() >= 16
-                && !ranking.is_ranked_high(step, it.aggregator)
-                && ranking.is_expected(step, it.aggregator)
-        };
-        self.bundles.iter().rev().find(is_from_slot).map(|it| it.received_ms)
-    }
-
     /// Returns whether several bundles of unexpected aggregators wait for their common pace.
     pub fn has_unexpected_backlog(&self) -> bool {
         self.unexpected_ready_count > MAX_UNEXPECTED_BUNDLE_COUNT

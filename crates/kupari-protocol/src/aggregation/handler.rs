@@ -251,9 +251,7 @@ impl Aggregation {
             self.endorser.handle_certificate(step, chain, aggregator, certificate, verified)?;
         let Some(certified) = certified else { return Ok(None) };
         self.collector.publish_certificate(step, &self.ranking, aggregator, certificate);
-        if step.now_ms() - certified.received_ms <= self.pacemaker.get_timeout_ms() {
-            self.ranking.handle_certificate(step, aggregator, &certified.new_payers);
-        }
+        self.ranking.handle_certificate(step, aggregator, &certified.new_payers);
         let (payer_count, round_ms) =
             (certified.new_payers.len(), step.now_ms() - certified.received_ms);
         // Byzantine members can keep certifying their own batches through another aggregator. Their short

@@ -284,9 +284,7 @@ impl Ranking {
             failure_count == 0
                 || failure_count < MAX_FAILURE_COUNT && !self.is_ranked_high(step, member)
         };
-        let mut active = Vec::from_iter(self.active.iter(step.now_ms()));
-        active.sort_by_key(|it| failure_count > 0 && self.is_ranked_high(step, it.member));
-        let active = active.into_iter();
+        let active = self.active.iter(step.now_ms());
         active.filter(|it| it.has_own_batch || is_trusted(it.member)).map(|it| it.member).find(
             |&it| {
                 let penalty = self.get_penalty(step, it);
@@ -325,11 +323,7 @@ impl Ranking {
         self.active.iter(step.now_ms()).next().map(|busiest| busiest.member)
     }
 
-    pub fn is_active(&self, step: &Step, member: AccountId) -> bool {
-        self.active.contains(step.now_ms(), member)
-    }
-
-    pub fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
+    fn is_ranked_high(&self, step: &Step, member: AccountId) -> bool {
         self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
     }
 

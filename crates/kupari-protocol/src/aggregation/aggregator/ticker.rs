@@ -33,7 +33,7 @@ pub(super) struct Ticker {
     /// No tick precedes this, because its bundle would compete with another for shared cores.
     earliest_ms: u64,
     /// When the first of the waiting batches arrived.
-    pub waiting_since_ms: u64,
+    waiting_since_ms: u64,
     /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
     /// cannot keep postponing the bundle.
     wave_deadline_ms: Option<u64>,
