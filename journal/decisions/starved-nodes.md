@@ -31,7 +31,18 @@ Seven members ran in three sites 80 ms apart on one machine, at 400 payments/s. 
 | They share a core with 40 busy loops | 2,622 to 5,431 throughout | 2,848; 3,329 | 300 to 445 |
 | They are stopped for 400 of every 800 ms | 644 to 788 throughout | 951; 894 | 347 to 434 |
 
-These runs had the first version. The handover takes 3 to 6 s, so a sudden starvation still exceeds 2 s meanwhile.
+These runs had the first version. With the final one, the 40 busy loops gave 6,404 and 4,702 ms at first and 351 to 479 ms at the end, and the shared core had no change of leader. The handover takes 3 to 8 s, so a sudden starvation still exceeds 2 s meanwhile.
+
+## On 100 machines
+
+The available CPU time predicted a leader's wait well, and the timer did not: its mean lateness was at most 3.1 ms. At 6,000 payments/s:
+
+| Available cores | 0.3 to 0.4 | 0.4 to 0.5 | 0.5 to 0.6 | 0.6 to 0.7 | 0.8 to 0.9 |
+|---|---|---|---|---|---|
+| A leader's median wait, ms per second | 720 | 614 | 510 | 427 | 320 |
+
+The rule then required three samples of at most 0.3 cores, and 0.5 cores more in each of the sibling's five. It was too strict: at 20,000 payments/s, a machine with 8% idle time and five leaders lost them late or not at all.
+It now compares means, adds the limit of 0.4 cores, and chooses the sibling with the most CPU time. That version was not measured on real machines, and causes more handovers.
 
 ## Costs
 

@@ -64,7 +64,7 @@ impl Default for Timeouts {
             idle_claim_ms: 5_000,
             exclusion_ms: 60_000,
             slow_write_ms: 250,
-            stuck_write_ms: 750,
+            stuck_write_ms: 600,
             impairment_ms: 1_500,
             first_uplink_ms: 20_000,
             disk_stall_ms: 10_000,

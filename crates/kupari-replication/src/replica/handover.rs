@@ -3,10 +3,13 @@
 //! A handover is an ordinary election in which the other nodes let the successor campaign first,
 //! so it affects progress only.
 
+use std::cmp::Reverse;
+
 use kupari_types::ledger::ReplicaId;
 
 use super::fitness::{Fitness, Impairment};
 use super::join::Sharing;
+use super::starvation::SAMPLE_COUNT;
 use super::{Output, Replica, Role, Sibling};
 use crate::message::Body;
 
@@ -126,7 +129,11 @@ impl Replica {
             let impairment = comparison
                 .find_disadvantage(&self.config.timeouts, self.clock.get_ms())
                 .filter(|_| progress.is_in_sync() && !self.siblings[&replica].is_history_partial)?;
-            Some((comparison.iter_sibling_impairments().max(), replica, impairment))
+            let millicores = (self.siblings[&replica].cpu_history)
+                .get_available_millicores(SAMPLE_COUNT)
+                .filter(|_| impairment == Impairment::Starved);
+            let rank = (comparison.iter_sibling_impairments().max(), Reverse(millicores));
+            Some((rank, replica, impairment))
         });
         let Some((_, successor, impairment)) = candidates.min() else { return };
         self.hand_over(successor, impairment);

@@ -13,7 +13,7 @@ use kupari_types::ledger::ReplicaId;
 use super::{Replica, Sibling};
 
 /// The number of samples that a comparison uses.
-const SAMPLE_COUNT: usize = 5;
+pub(super) const SAMPLE_COUNT: usize = 5;
 /// A node is starved only if this many of its samples show it.
 const STARVED_SAMPLE_COUNT: usize = 3;
 /// A node whose latest sample is older may be stalled.
@@ -22,9 +22,13 @@ const MAX_SAMPLE_AGE_MS: u64 = 2_000;
 const STARVED_DELAY_US: u64 = 5_000;
 /// The mean delay of a starved node is at least this many times the sibling's.
 const DELAY_FACTOR: u64 = 4;
-/// The most CPU time that is available to a node on a saturated machine.
-const STARVED_MILLICORES: u32 = 300;
-/// The least CPU time that the sibling of such a node has in addition.
+/// Numbers of samples, each with the greatest mean CPU time that is available on a saturated machine.
+const SATURATION_LIMITS: [(usize, u64); 2] = [(STARVED_SAMPLE_COUNT, 300), (SAMPLE_COUNT, 400)];
+/// The least CPU time that the sibling of a node on such a machine has in addition.
+const MIN_GAIN_MILLICORES: u64 = 400;
+/// A process that is blocked for most of a sample uses less CPU time than this.
+const BLOCKED_MILLICORES: u32 = 300;
+/// The least idle time of a machine with spare CPU time.
 const SPARE_MILLICORES: u32 = 500;
 /// The least idle time per core of a machine with spare CPU time.
 const SPARE_MILLICORES_PER_CORE: u32 = 200;
@@ -60,10 +64,6 @@ pub struct CpuSample {
 }
 
 impl CpuSample {
-    fn get_available_millicores(&self) -> Option<u32> {
-        Some(self.idle_millicores?.saturating_add(self.used_millicores))
-    }
-
     fn has_spare_cpu(&self) -> bool {
         let min_millicores = SPARE_MILLICORES_PER_CORE * u32::from(self.core_count);
         self.idle_millicores >= Some(min_millicores.max(SPARE_MILLICORES))
@@ -123,6 +123,15 @@ impl CpuHistory {
         delays_us.sum::<u64>() / self.samples.len().max(1) as u64
     }
 
+    /// Returns the mean of the used and the idle CPU time in the latest `sample_count` samples.
+    pub fn get_available_millicores(&self, sample_count: usize) -> Option<u64> {
+        let samples = self.samples.iter().take(sample_count);
+        let get_millicores = |sample: &CpuSample| {
+            Some(u64::from(sample.idle_millicores?) + u64::from(sample.used_millicores))
+        };
+        Some(samples.map(get_millicores).sum::<Option<u64>>()? / sample_count as u64)
+    }
+
     fn has_spare_cpu(&self, now_ms: u64) -> bool {
         self.is_current(now_ms) && self.samples.iter().all(CpuSample::has_spare_cpu)
     }
@@ -151,14 +160,14 @@ impl CpuHistory {
         let is_delayed = delayed.count() >= STARVED_SAMPLE_COUNT;
 
         // The scheduler prefers a thread that mostly sleeps, so the delay hides a long run queue.
-        let other_millicores =
-            other.samples.iter().map(CpuSample::get_available_millicores).min().flatten();
-        let limit_millicores = other_millicores
-            .and_then(|millicores| millicores.checked_sub(SPARE_MILLICORES))
-            .map(|millicores| millicores.min(STARVED_MILLICORES));
-        let is_saturated = self.samples.iter().take(STARVED_SAMPLE_COUNT).all(|sample| {
-            sample.get_available_millicores().is_some_and(|own| Some(own) <= limit_millicores)
-        });
+        let other_millicores = other.get_available_millicores(SAMPLE_COUNT);
+        let is_saturated =
+            !self.samples.iter().take(STARVED_SAMPLE_COUNT).any(CpuSample::has_spare_cpu)
+                && SATURATION_LIMITS.iter().any(|&(sample_count, max_millicores)| {
+                    self.get_available_millicores(sample_count).is_some_and(|own| {
+                        own <= max_millicores && other_millicores >= Some(own + MIN_GAIN_MILLICORES)
+                    })
+                });
         self.is_stalling() && other.is_reliable(now_ms)
             || other.has_spare_cpu(now_ms)
                 && (is_delayed || is_saturated && other_delay_us < STARVED_DELAY_US)
@@ -198,7 +207,7 @@ impl Replica {
         let (now_ms, own) = (self.clock.get_ms(), &mut self.starvation);
         // A late step of a process that neither computed nor lacked a core was blocked, as by its disk.
         let late_step_ms = u32::try_from(std::mem::take(&mut own.late_step_ms)).unwrap_or(u32::MAX);
-        if sample.has_spare_cpu() && sample.used_millicores < STARVED_MILLICORES {
+        if sample.has_spare_cpu() && sample.used_millicores < BLOCKED_MILLICORES {
             sample.max_delay_ms = sample.max_delay_ms.max(late_step_ms);
         }
         let report = CpuReport { sample, is_in_cooldown: now_ms < own.cooldown_end_ms };

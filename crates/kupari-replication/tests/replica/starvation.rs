@@ -54,6 +54,17 @@ fn starved_leader_hands_over_once_to_a_sibling_that_is_not_starved() {
 }
 
 #[test]
+fn leader_with_little_and_varying_idle_time_hands_over_to_the_sibling_with_the_most() {
+    let mut cluster = start_cluster(3);
+    cluster.nodes[1].cpu_sample = Some(create_sample(800, 700));
+    for idle_millicores in [50, 350].repeat(5) {
+        cluster.nodes[0].cpu_sample = Some(create_sample(2_000, idle_millicores));
+        run_load(&mut cluster, 1_000);
+    }
+    assert_commits_quickly(&mut cluster, 2);
+}
+
+#[test]
 fn short_or_small_lack_of_cpu_time_causes_no_handover() {
     let mut cluster = start_cluster(3);
     let busy_leader = CpuSample { used_millicores: 1_200, ..STARVED[1] };
