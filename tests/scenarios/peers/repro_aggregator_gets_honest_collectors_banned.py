@@ -15,6 +15,7 @@ from support.prelude import PAID_STATUSES, submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, VICTIM, TIMEOUT_SECONDS = 6, 5, 0, 30
 COLLECTORS_TAG, COLLECTED_CERTIFICATE_TAG, SKIP_TAG = 52, 53, b"\x01"
+LINK_REPORT_TAG, LINK_REPORT_ACK_TAG = 23, 24
 
 
 def create_skip(index, previous):
@@ -30,6 +31,18 @@ def encode_bundle_message(header, signature):
 def encode_plan_message(collector):
     group = struct.pack("<BHB", 1, collector, 0) + encode_bytes(bytes([(1 << MEMBER_COUNT) - 1]))
     return bytes([COLLECTORS_TAG]) + encode_list([group]) + b"\x00"
+
+
+def report_good_links(cluster):
+    """Members follow the plan of collectors only of a likely aggregator, which must have reported its links."""
+    nonce = os.urandom(8)
+    report = encode_list([b"\x01"] * MEMBER_COUNT) + struct.pack("<HB", 0, 0)
+    cluster.send_messages(cluster.honest_members, bytes([LINK_REPORT_TAG]) + report + b"\x01" + nonce)
+    acknowledgement = bytes([LINK_REPORT_ACK_TAG]) + nonce
+    require_value(
+        wait_until(lambda: set(cluster.list_senders(acknowledgement)) >= set(cluster.honest_members), 10),
+        "every honest member acknowledges the link report",
+    )
 
 
 def certify_skip(cluster, collector, index, previous):
@@ -54,6 +67,7 @@ def reproduce_fault():
     with RawCluster(MEMBER_COUNT, ["--block-interval", "1s", "--replicas", "1"]) as cluster:
         victim = cluster.members[VICTIM][0]
         submit_saved_payment(victim, "before", "member-1", 1)
+        report_good_links(cluster)
         previous = cluster.signer.network_id
         for collector in range(1, DISHONEST):
             previous = certify_skip(cluster, collector, collector, previous)
