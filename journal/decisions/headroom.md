@@ -45,6 +45,23 @@ The payee's finality did not change. The payer sees `saved` later by the time to
 Three small changes were not measured apart. An acknowledgement no longer starts a scan of all waiting rows. A batch's rows are added to the totals in one pass over the trie instead of two.
 An indexed id leaves the registry with one lookup.
 
+## All of it on one machine
+
+Release builds alternated three times on 32 cores, with three sites 80 ms apart and UUIDs as ids. "Before" is the same source without these changes, and with an interval of at most 160 ms.
+Each cell has the three runs. During the first pair, the host withheld 207 and 321 s of CPU time, and during the others at most 4 s. No run had a violation.
+
+| | Before | After |
+|---|---|---|
+| **84 members as 210 nodes, uneven, 2,000/s:** the nodes' cores | 15.0, 12.0, 11.6 | 13.5, 11.1, 11.7 |
+| Syncs per second and leader | 28.0, 29.7, 29.3 | 19.2, 26.6, 26.3 |
+| p99, ms | 527, 403, 404 | 709, 390, 413 |
+| **96 members with one node each, uniform, 140,000/s:** cores | 20.9, 20.2, 20.8 | 17.8, 18.7, 17.6 |
+| Syncs per second and leader | 28.0, 21.5, 19.3 | 20.7, 13.8, 14.2 |
+| p50, ms | 1,799, 588, 588 | 5,574, 530, 461 |
+| p99, ms | 4,458, 1,300, 1,133 | 11,100, 861, 741 |
+
+At the low rate the syncs fell by a tenth, and the gain in CPU time is within the noise. The routers between the sites lagged by up to 130 ms at the high rate, so fewer packets helped them too.
+
 ## What lost
 
 | Option | Result |
