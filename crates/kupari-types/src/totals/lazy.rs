@@ -82,6 +82,8 @@ impl Increments {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -91,13 +93,13 @@ mod tests {
     #[test]
     fn every_version_equals_the_eager_one_whenever_it_is_read() {
         let mut rng = StdRng::seed_from_u64(1);
-        let mut versions = vec![(LazyTrie::default(), TotalsTrie::default())];
+        let mut versions = vec![(LazyTrie::default(), BTreeMap::new())];
         for index in 0..2_000 {
             let probability = rng.random_range(0.0..0.5_f64).powi(3);
             let payees = (0..300).filter(|_| rng.random_bool(probability));
             let amounts = Vec::from_iter(payees.map(|id| (AccountId(id), index as u64 + 1)));
-            let (lazy, eager) = &versions[index];
-            let eager = eager.add_amounts(&mut amounts.clone()).unwrap();
+            let (lazy, mut eager) = versions[index].clone();
+            amounts.iter().for_each(|&(payee, amount)| *eager.entry(payee).or_insert(0) += amount);
             versions.push((lazy.with_increments(PaymentList::new(amounts)), eager));
             let LazyTrie::Deferred(last) = &versions[index + 1].0 else { panic!("not deferred") };
             assert!(last.weight <= MAX_WEIGHT);
@@ -105,8 +107,12 @@ mod tests {
                 versions[(index + 1).saturating_sub(rng.random_range(0..4))].0.evaluate();
             }
         }
-        for (lazy, eager) in versions.iter().rev() {
-            assert_eq!(lazy.evaluate().root(), eager.root());
+        for (lazy, eager) in versions.into_iter().rev() {
+            assert!(eager.iter().all(|(&payee, &total)| lazy.evaluate().get_total(payee) == total));
+            assert_eq!(
+                lazy.evaluate().root(),
+                TotalsTrie::from_pairs(Vec::from_iter(eager)).root()
+            );
         }
     }
 }
