@@ -36,15 +36,17 @@ const SPARE_MILLICORES_PER_CORE: u32 = 200;
 const MAX_RELIABLE_DELAY_US: u64 = 2_000;
 /// The least delay that counts as a stall.
 const MIN_STALL_MS: u32 = 250;
+/// A shorter stall causes no exclusion by itself, because the follower still answers within the election timeout.
+const MIN_LONG_STALL_MS: u32 = 750;
 /// For how long after a stall a node counts as unreliable.
 const STALL_MEMORY_MS: u64 = 30_000;
 /// For how long a node that has handed over relieves no starved sibling. It doubles each time.
 const MIN_COOLDOWN_MS: u64 = 30_000;
 const MAX_COOLDOWN_MS: u64 = 960_000;
-/// For how long a pair's node must run without a stall after its second exclusion. It doubles with each further one.
+/// For how long a pair's node must run without a severe stall after its second exclusion. It doubles with each further one.
 const MIN_PROBATION_MS: u64 = 4_000;
 const MAX_PROBATION_MS: u64 = 32_000;
-/// The exclusions of a node are forgotten after this long without a stall.
+/// The exclusions of a node are forgotten after this long without a severe stall.
 const EXCLUSION_MEMORY_MS: u64 = 120_000;
 
 /// What a process has measured during one second or, after a stall, during a longer time.
@@ -90,6 +92,8 @@ pub(super) struct CpuHistory {
     is_in_cooldown: bool,
     reported_ms: u64,
     stalled_ms: Option<u64>,
+    /// The time of the latest stall that can cause an exclusion: a long one, or one of many.
+    severe_stall_ms: Option<u64>,
     /// How often this node has begun to write without that process.
     exclusion_count: u32,
 }
@@ -101,7 +105,12 @@ impl CpuHistory {
         (self.is_in_cooldown, self.reported_ms) = (report.is_in_cooldown, now_ms);
         if report.sample.has_stall() {
             self.stalled_ms = Some(now_ms);
-        } else if !self.has_stalled_within(EXCLUSION_MEMORY_MS, now_ms) {
+        }
+        if report.sample.max_delay_ms >= MIN_LONG_STALL_MS
+            || report.sample.has_stall() && self.is_stalling()
+        {
+            self.severe_stall_ms = Some(now_ms);
+        } else if !self.has_severe_stall_within(EXCLUSION_MEMORY_MS, now_ms) {
             self.exclusion_count = 0;
         }
     }
@@ -112,6 +121,10 @@ impl CpuHistory {
 
     fn has_stalled_within(&self, duration_ms: u64, now_ms: u64) -> bool {
         self.stalled_ms.is_some_and(|stalled_ms| now_ms - stalled_ms < duration_ms)
+    }
+
+    fn has_severe_stall_within(&self, duration_ms: u64, now_ms: u64) -> bool {
+        self.severe_stall_ms.is_some_and(|stall_ms| now_ms - stall_ms < duration_ms)
     }
 
     fn is_current(&self, now_ms: u64) -> bool {
@@ -262,16 +275,17 @@ impl Replica {
             && sibling.cpu_history.is_stalling()
     }
 
-    /// Returns whether a pair's `sibling` must run for longer without a stall before it joins.
+    /// Returns whether a pair's `sibling` must run for longer without a severe stall before it joins.
     pub(super) fn is_on_probation(&self, sibling: &Sibling) -> bool {
         let (now_ms, history) = (self.clock.get_ms(), &sibling.cpu_history);
         let probation_ms = (history.exclusion_count.checked_sub(2))
             .map(|exponent| (MIN_PROBATION_MS << exponent.min(16)).min(MAX_PROBATION_MS));
         self.is_sibling_stalling(sibling)
             || self.starvation.history.is_reliable(now_ms)
-                && history.stalled_ms.is_some()
+                && history.severe_stall_ms.is_some()
                 && probation_ms.is_some_and(|probation_ms| {
-                    !history.is_current(now_ms) || history.has_stalled_within(probation_ms, now_ms)
+                    !history.is_current(now_ms)
+                        || history.has_severe_stall_within(probation_ms, now_ms)
                 })
     }
 }

@@ -176,6 +176,26 @@ fn follower_of_a_pair_leaves_the_write_quorum_until_its_stalls_cease() {
 }
 
 #[test]
+fn rare_short_stalls_do_not_extend_the_probation_of_a_follower() {
+    let mut cluster = start_cluster(2);
+    for _ in 0..5 {
+        cluster.wait_for_sync(40_000);
+        stall_node(&mut cluster, 1, 1_500, 2_000);
+    }
+    // The probation is now 32 s.
+    (0..2).for_each(|_| stall_node(&mut cluster, 1, 300, 10_000));
+    assert!(cluster.get_replica(0).is_sole_writer());
+    (0..2).for_each(|_| stall_node(&mut cluster, 1, 300, 10_000));
+    assert!(!cluster.get_replica(0).is_sole_writer());
+
+    // Nor do they keep the exclusions from expiring, so the next one causes no probation.
+    (0..10).for_each(|_| stall_node(&mut cluster, 1, 300, 10_000));
+    stall_node(&mut cluster, 1, 3_000, 0);
+    assert!(cluster.get_replica(0).is_sole_writer());
+    cluster.wait_for_sync(500);
+}
+
+#[test]
 fn follower_of_a_pair_joins_at_once_after_one_stall() {
     let mut cluster = start_cluster(2);
     for _ in 0..3 {
