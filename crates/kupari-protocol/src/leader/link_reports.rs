@@ -53,12 +53,17 @@ impl Leader {
         {
             aggregator.delegation.prepare_turn(step, &ranking.topology);
         }
+        // A member with low bandwidth can count as absent, so without a retest it could sustain the backoff.
+        let is_retest_allowed = pacemaker.has_absent_members()
+            && !pacemaker.is_rejoining()
+            && self.aggregation.link_reporter.needs_retest();
         let conditions = LocalConditions {
             connected_peer_count: step.peers.connected_peer_count(),
             is_overloaded: requests.is_overloaded(),
             is_uplink_slow: self.aggregation.relay.burst_meter.is_uplink_slow(step.now_ms())
                 || self.aggregation.rejoin.is_rejoining(step.now_ms()),
-            is_cpu_bound: self.aggregation.pacemaker.is_cpu_bound(step.now_ms()),
+            is_cpu_bound: self.aggregation.pacemaker.is_cpu_bound(step.now_ms())
+                && !is_retest_allowed,
             is_turn_near: self
                 .aggregation
                 .ranking
@@ -117,5 +122,84 @@ impl Leader {
                 self.step.send(peer, AggregationMessage::LinkReport { report, nonce: None });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::Effect;
+    use crate::message::{Distance, LinkQuality, LinkReport, PeerMessage};
+    use crate::state::MemberState;
+    use crate::step::{Step, StepOptions};
+
+    const PEERS: [AccountId; 2] = [AccountId(1), AccountId(2)];
+    const ROUND_TRIP_MS: u32 = 80;
+
+    /// Returns the leader of member 0 of four. Member 3 is down, so the quorum is minimal.
+    fn create_leader() -> Leader {
+        let network = TestNetwork::new(4, 100);
+        let Step { membership, member, tuning, now, rng, .. } = Step::from_test_network(&network);
+        let state = MemberState::new(&membership, member);
+        let options =
+            StepOptions { membership, member, tuning, state, uncommitted_entries: &[], rng, now };
+        let mut leader = Leader::new(options, network.keys[0].clone(), Default::default(), 1);
+        for peer in PEERS {
+            leader.step.peers.set_connected(peer, true);
+            let distances = vec![Distance::from_ms(ROUND_TRIP_MS); 4];
+            let report =
+                LinkReport { distances, broadcast_delay_ms: 5, quality: LinkQuality::Good };
+            leader.aggregation.ranking.topology.store_report(peer, report.into()).unwrap();
+        }
+        leader
+    }
+
+    /// Returns the number of bandwidth tests in `second_count` seconds. Each is queued for `delay_ms`.
+    fn run_seconds(
+        leader: &mut Leader,
+        second_count: u64,
+        delay_ms: u32,
+        is_loaded: bool,
+    ) -> usize {
+        let mut test_count = 0;
+        for _ in 0..second_count {
+            leader.step.now.monotonic_ms += 1_000;
+            let now_ms = leader.step.now_ms();
+            let Aggregation { pacemaker, ranking, .. } = &mut leader.aggregation;
+            pacemaker.handle_certificate(now_ms, if is_loaded { 100 } else { 1 }, false);
+            pacemaker.update_backoff(now_ms, ranking.topology.assess_attendance(&leader.step), 1);
+            assert_eq!(pacemaker.is_backing_off(), is_loaded);
+            leader.handle_round_trips(&PEERS.map(|peer| (peer, ROUND_TRIP_MS)));
+            for effect in std::mem::take(&mut leader.step.effects) {
+                if let Effect::Broadcast(PeerMessage::Aggregation(message)) = effect
+                    && let AggregationMessage::LinkReport { nonce: Some(nonce), .. } = message
+                {
+                    test_count += 1;
+                    let Aggregation { link_reporter, ranking, .. } = &mut leader.aggregation;
+                    let ack_ms = now_ms + u64::from(ROUND_TRIP_MS + delay_ms);
+                    for peer in PEERS {
+                        link_reporter.handle_ack(ack_ms, &ranking.topology, peer, nonce);
+                    }
+                }
+            }
+        }
+        test_count
+    }
+
+    #[test]
+    fn member_with_slow_tests_is_retested_during_a_backoff() {
+        let get_quality =
+            |leader: &Leader| leader.aggregation.ranking.topology.get_quality(AccountId(0));
+        let mut leader = create_leader();
+        run_seconds(&mut leader, 20, 250, false);
+        assert_eq!(get_quality(&leader), LinkQuality::LowBandwidth);
+        run_seconds(&mut leader, 60, 250, true);
+        assert_eq!(get_quality(&leader), LinkQuality::LowBandwidth);
+
+        run_seconds(&mut leader, 25, 5, true);
+        assert_eq!(get_quality(&leader), LinkQuality::Good);
+        assert_eq!(run_seconds(&mut leader, 300, 5, true), 0);
     }
 }

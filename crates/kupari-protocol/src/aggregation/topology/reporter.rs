@@ -58,6 +58,8 @@ pub(crate) struct LinkReporter {
     test: Option<BandwidthTest>,
     /// The results of the last two tests, the latest first. One slow test proves nothing.
     delays_ms: [u32; 2],
+    /// Whether those results alone made the quality [`LinkQuality::LowBandwidth`] at the latest poll.
+    needs_retest: bool,
     distant_since_ms: Option<u64>,
     published_ms: u64,
     polled_ms: u64,
@@ -102,6 +104,7 @@ impl LinkReporter {
             member,
             test: None,
             delays_ms: [0; 2],
+            needs_retest: false,
             distant_since_ms: None,
             published_ms: 0,
             polled_ms: 0,
@@ -112,7 +115,12 @@ impl LinkReporter {
     }
 
     pub fn forget_tests(&mut self) {
-        (self.test, self.delays_ms) = (None, [0; 2]);
+        (self.test, self.delays_ms, self.needs_retest) = (None, [0; 2], false);
+    }
+
+    /// Returns whether only another bandwidth test can improve the member's quality.
+    pub fn needs_retest(&self) -> bool {
+        self.needs_retest
     }
 
     pub fn handle_ack(&mut self, now_ms: u64, topology: &Topology, peer: AccountId, nonce: u64) {
@@ -162,6 +170,7 @@ impl LinkReporter {
         } else {
             LinkQuality::Good
         };
+        self.needs_retest = quality == LinkQuality::LowBandwidth && !conditions.is_uplink_slow;
 
         let interval_ms = match quality {
             _ if conditions.is_turn_near => TURN_INTERVAL_MS,
