@@ -42,7 +42,18 @@ The available CPU time predicted a leader's wait well, and the timer did not: it
 | A leader's median wait, ms per second | 720 | 614 | 510 | 427 | 320 |
 
 The rule then required three samples of at most 0.3 cores, and 0.5 cores more in each of the sibling's five. It was too strict: at 20,000 payments/s, a machine with 8% idle time and five leaders lost them late or not at all.
-It now compares means, adds the limit of 0.4 cores, and chooses the sibling with the most CPU time. That version was not measured on real machines, and causes more handovers.
+The next version (336868f7) compared means, added a limit of 0.4 cores for five samples, and chose the sibling with the most CPU time. It was too loose. All leaders of one machine after another handed over,
+probably where the aggregator ran, and a busy payee's new leader needed up to 5 s to fetch the receipts that it had missed. A trial build then took the limits from the environment. Each value is one run of 20 s on 100 machines:
+
+| Limit | p99 at 20,000/s, ms | At 60,000/s | At 100,000/s | Handovers at 20,000/s |
+|---|---|---|---|---|
+| 0.3 cores for 3 s, or 0.4 for 5 s | 2,412, 895 | 4,267, 1,081 | 15,686, 3,442 | 6, 9 |
+| 0.3 cores for 5 s | 768 | 1,034 | 4,603 | |
+| 0.22 cores for 5 s | 610 | 1,009 | 21,688 | 2 |
+| None | 574 | 1,229 | 7,149 | 0 |
+
+These machines were healthier than those of the first runs, so they show the cost of handovers and hardly their gain. The rule is now 0.2 cores for 3 s, or 0.3 for 5 s, which [the final runs](../measurements/where-the-time-goes.md) used. It is a compromise: the two machines that caused the long tails of the earlier runs had about 0.2 and 0.3.
+The test of a varying idle time now uses values below that limit, and the test of a small lack of CPU time has the values above it.
 
 ## Costs
 

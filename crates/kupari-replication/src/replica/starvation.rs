@@ -23,7 +23,8 @@ const STARVED_DELAY_US: u64 = 5_000;
 /// The mean delay of a starved node is at least this many times the sibling's.
 const DELAY_FACTOR: u64 = 4;
 /// Numbers of samples, each with the greatest mean CPU time that is available on a saturated machine.
-const SATURATION_LIMITS: [(usize, u64); 2] = [(STARVED_SAMPLE_COUNT, 300), (SAMPLE_COUNT, 400)];
+/// Higher limits cause handovers that cost more than they save. See `journal/decisions/starved-nodes.md`.
+const SATURATION_LIMITS: [(usize, u64); 2] = [(STARVED_SAMPLE_COUNT, 200), (SAMPLE_COUNT, 300)];
 /// The least CPU time that the sibling of a node on such a machine has in addition.
 const MIN_GAIN_MILLICORES: u64 = 400;
 /// A process that is blocked for most of a sample uses less CPU time than this.

@@ -57,7 +57,7 @@ fn starved_leader_hands_over_once_to_a_sibling_that_is_not_starved() {
 fn leader_with_little_and_varying_idle_time_hands_over_to_the_sibling_with_the_most() {
     let mut cluster = start_cluster(3);
     cluster.nodes[1].cpu_sample = Some(create_sample(800, 700));
-    for idle_millicores in [50, 350].repeat(5) {
+    for idle_millicores in [0, 250].repeat(5) {
         cluster.nodes[0].cpu_sample = Some(create_sample(2_000, idle_millicores));
         run_load(&mut cluster, 1_000);
     }
@@ -72,6 +72,8 @@ fn short_or_small_lack_of_cpu_time_causes_no_handover() {
         (STARVED[0], 2_000),
         (HEALTHY, 5_000),
         (STARVED[1], 2_000),
+        (HEALTHY, 5_000),
+        (create_sample(2_000, 200), 20_000),
         (create_sample(4_000, 400), 20_000),
         (busy_leader, 20_000),
     ];
