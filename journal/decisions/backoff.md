@@ -16,6 +16,8 @@ Rounds exceed the timeout, payers use fallbacks and slots, and 10 to 20 aggregat
 
 ## Measurements
 
+[The final runs on 100 machines](../measurements/where-the-time-goes.md#the-limits) came after these, and had 5.7 and 7.0 s at a return.
+
 100 members at 2,000 payments/s, `--slowdown 2 --uneven-cpu --outage 33`. Each figure is the worst 2 s p99 between healthy firms, in seconds, during the outage and after it. Each row adds to the one above.
 
 | Build | Seed 0 | Seed 1 |
