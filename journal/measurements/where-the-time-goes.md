@@ -63,11 +63,12 @@ or shared one machine with the third busiest payer and a busy payee, which had 1
 | An upgrade from 8f61887e at three firms per second, worst 10 s | | | | 22.7 s | 2 s |
 | 99 attackers: `minority` | | 9.5 s | 4.0 s | | 2 s |
 | `flood`; `delay`; `combined` | | | 2.6 s; 5.3 s; 5.6 s | | 2 s |
-| `false-objections` | | | No result in 100 s | | 2 s |
+| `false-objections` | | | Not ready in 100 s | | 2 s |
 | 20,000/s. 8f61887e: 1.4 s | | 7.5 s, after the cut | 2.4 s | 1.2, 0.6, 0.7 s | 1 s |
 | 60,000/s. 8f61887e: 1.7, 24.4 s | | 1.0 s | 4.3 s | 4.5, 20.1, 9.2 s | 2 s |
 | 100,000/s. 8f61887e: 22.4 s | | 2.0 s | 15.7 s | 22.8, 16.1 s | 2 s |
 
+In the run of `false-objections`, 160 nodes did not answer. The cause is unknown, and may be the script, whose hosts each computed the start time.
 Not run: a site's power loss, a key replacement during an upgrade, the other eight attacks, and rates above 100,000/s.
 
 ## What stands in the way
