@@ -37,8 +37,20 @@ class Case:
         return SCENARIO_DIRECTORY / directory / f"repro_{name}.py"
 
     def accepts_verdict(self, verdict: Verdict) -> bool:
-        """An open case may hold, because a race does not occur in every run."""
-        return verdict == "holds" or (verdict == "bug" and self.is_open)
+        """An open case must show its bug, and a fixed one must hold.
+
+        >>> [Case("core/name", is_open).accepts_verdict("holds") for is_open in (False, True)]
+        [True, False]
+        """
+        return verdict == ("bug" if self.is_open else "holds")
+
+    def needs_second_attempt(self, verdict: Verdict) -> bool:
+        """A set-up or an open case's race can miss its time window. A bug or an error is never repeated.
+
+        >>> [Case("core/name", False).needs_second_attempt(verdict) for verdict in ("missed", "bug", "error")]
+        [True, False, False]
+        """
+        return verdict == "missed" or (verdict == "holds" and self.is_open)
 
 
 @dataclass(frozen=True)
@@ -107,9 +119,8 @@ def main() -> None:
     # The longest cases are in seals/, and start first. Those in known/ are mostly short, and fill the end.
     cases.sort(key=lambda case: (not case.command.startswith("seals/"), case.command.startswith("known/")))
     first_attempts = run_cases(cases, arguments.jobs)
-    # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
-    # without the others' load. A verdict or an error is never repeated.
-    second_attempts = run_cases([case for case in cases if first_attempts[case].verdict == "missed"], 2)
+    # These cases have tested nothing, so they run once more without the others' load.
+    second_attempts = run_cases([case for case in cases if case.needs_second_attempt(first_attempts[case].verdict)], 2)
     attempts = first_attempts | second_attempts
     failed = [case for case in cases if not case.accepts_verdict(attempts[case].verdict)]
     # A CI system may keep only the end of the log, so the failures come last.
