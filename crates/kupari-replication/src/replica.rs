@@ -172,6 +172,8 @@ pub struct Replica {
     siblings: BTreeMap<ReplicaId, Sibling>,
     requested_round: u64,
     confirmed_round: u64,
+    /// The member's committed index in the first message that showed it, since the last proof of being in sync.
+    sync_index: Option<u64>,
     /// When the next heartbeat or pre-vote is due.
     next_broadcast_ms: u64,
     /// Until then, this node lets the candidate that it voted for finish.
@@ -218,6 +220,7 @@ impl Replica {
             siblings: siblings.map(|&replica| (replica, Sibling::default())).collect(),
             requested_round: 0,
             confirmed_round: 0,
+            sync_index: None,
             next_broadcast_ms: 0,
             next_candidacy_ms: 0,
             next_probe_ms: 0,
@@ -346,9 +349,14 @@ impl Replica {
         self.outputs.push_back(Output::Write(write));
         // A snapshot lowers the committed index on disk to its own.
         if self.log.get_committed_index() > position.index {
-            self.outputs.push_back(Output::Write(self.log.create_append(now_ms)));
+            self.write_committed_index();
         }
         true
+    }
+
+    /// Writes the committed index, which otherwise reaches the disk only with the next entry.
+    pub fn write_committed_index(&mut self) {
+        self.outputs.push_back(Output::Write(self.log.create_append(self.disk_clock.get_ms())));
     }
 
     /// Returns the number of voters that must acknowledge a write or a round.
@@ -397,7 +405,7 @@ impl Replica {
             self.promised = term;
             self.highest_ballot = self.highest_ballot.max(term.ballot);
             self.highest_number = self.highest_number.max(term.number);
-            self.follower = FollowerState::default();
+            (self.follower, self.sync_index) = (FollowerState::default(), None);
             self.takeover.withdrawal_term = None;
         }
     }

@@ -15,7 +15,7 @@
 
 **Cost.** A job that stops one node to back it up needs `--allow-incomplete`, or must leave the node running.
 
-**What remains.** A backup has what its node has. Nothing shows that a paused node, or one of a member that is wholly stopped or unreachable, is behind its siblings.
+**What remains.** The backup of a stale node [was fixed later](backup-of-stale-node.md).
 A plain copy whose log is zeroed from a frame boundary on looks like a copy of a running node, so `verify` and `restore` only warn of it.
 
 **Tests.** `restore_refuses_a_copy_that_lacks_the_newest_state`, `shared_lock_outlives_the_storage_and_follows_a_replaced_directory`,

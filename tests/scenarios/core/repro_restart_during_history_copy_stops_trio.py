@@ -1,5 +1,5 @@
-# open:
-# open: --declare-lost
+# fixed:
+# fixed: --declare-lost
 """A trio stops for as long as its third node is down, after a restart of the leader with an intact disk.
 
 Node 1 is down and excluded. Node 2 has a new disk, votes, and is copying the history. The member is idle, and node 0

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """`kupari restore` refuses a valid backup, claims that the member has lost its queue, and advises a rollback.
 
 The member has restarted once since the backup. Node 2 gets a new disk, and the operator stops its slow copy of the

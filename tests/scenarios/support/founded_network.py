@@ -485,7 +485,8 @@ class Network:
 
     def create_backup(self, node):
         directory = self.directory / f"backup-{next(self.counter)}"
-        self.require_command("backup", "--config", node.config_file, "--output-directory", directory)
+        options = [] if node.is_running() else ["--allow-incomplete"]
+        self.require_command("backup", "--config", node.config_file, "--output-directory", directory, *options)
         return directory
 
     def restore_node(self, node, backup_directory):

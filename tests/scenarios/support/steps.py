@@ -24,7 +24,10 @@ def wait_for_new_payment(nodes, payee, timeout):
 
 def create_backup(cluster, node):
     output_directory = os.path.join(cluster.root_directory, f"backup-{next(cluster.copy_counter)}")
-    result = cluster.run_command("backup", "--config", node.config_file, "--output-directory", output_directory)
+    options = [] if node.process else ["--allow-incomplete"]
+    result = cluster.run_command(
+        "backup", "--config", node.config_file, "--output-directory", output_directory, *options
+    )
     require_value(result.returncode == 0, f"backup: {result.stderr}")
     return output_directory
 

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use kupari_protocol::MemberState;
 use kupari_replication::{StoredLog, Term};
 
 use super::directory::HISTORY_FILE;
@@ -25,10 +26,17 @@ pub fn is_backup_abandoned(backup_directory: &Path, data_directory: &Path) -> bo
     let open_history = |log| {
         HistoryFile::open_read_only(&data_directory.join(HISTORY_FILE), get_history_position(log)?)
     };
+    let get_history_offset = |log| get_history_position(log).ok().map(|end| end.offset);
     let has_conflicting_entry = (backup.get_snapshot_index()..=backup.committed_index)
         .filter_map(|index| get_term(&backup, index).zip(get_term(&current, index)))
         .any(|(backup_term, current_term)| backup_term != current_term);
-    let lacks_history = open_history(&current).is_ok()
+    // A node has yet to copy or to write some history that its member has.
+    let is_copying = current.snapshot.as_ref().is_some_and(MemberState::is_history_partial)
+        && get_history_offset(&current) < get_history_offset(&backup);
+    let snapshot_index = backup.get_snapshot_index();
+    let lacks_history = !is_copying
+        && get_term(&current, snapshot_index) != get_term(&backup, snapshot_index)
+        && open_history(&current).is_ok()
         && open_history(&backup).is_err_and(|error| is_corruption(&error));
     owner.check_owner(&backup_owner, backup_directory).is_ok()
         && get_last_ballot(&current) > get_last_ballot(&backup)

@@ -38,10 +38,10 @@ impl Heartbeat {
         })
     }
 
-    /// Toggles the lock unless it has done so within [`Self::MIN_INTERVAL`].
-    pub fn toggle_if_due(&mut self) {
+    /// Toggles the lock unless it has done so within [`Self::MIN_INTERVAL`], or `take_sync_proof` is false.
+    pub fn toggle_if_due(&mut self, take_sync_proof: impl FnOnce() -> bool) {
         let now = Instant::now();
-        if now >= self.next_toggle_at {
+        if now >= self.next_toggle_at && take_sync_proof() {
             self.next_toggle_at = now + Self::MIN_INTERVAL;
             self.toggle_lock();
         }
@@ -53,8 +53,8 @@ impl Heartbeat {
     }
 }
 
-/// Fails if a node runs in `directory` and has no two heartbeats within `timeout`. The first one
-/// after a pause may rest on a status from before it.
+/// Fails if a node runs in `directory` and has no two heartbeats within `timeout`. Only the second one
+/// rests on a message of a sibling that arrived after the call.
 pub fn wait_for_heartbeats(
     directory: &Path,
     timeout: Duration,

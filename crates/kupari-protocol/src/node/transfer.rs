@@ -32,6 +32,8 @@ pub(super) struct Transfer {
     /// The size of the history that this node copies, as of the latest chunk.
     pub leader_history_bytes: u64,
     outgoing_pages: BTreeMap<ReplicaId, OutgoingPage>,
+    /// The number of this node's writes that are durable.
+    pub completed_write_count: u64,
 }
 
 /// A follower's outstanding request. It outlives a timeout of its leader.
@@ -55,6 +57,10 @@ struct OutgoingPage {
     term: Term,
     encoded: Bytes,
     expiry_ms: u64,
+    /// No chunk leaves before this many writes are durable.
+    required_write_count: u64,
+    /// The latest requested chunk, until it has left.
+    unsent_chunk: Option<SiblingMessage>,
 }
 
 impl Transfer {
@@ -104,6 +110,7 @@ impl<H: HistoryStore> Node<H> {
         let term = self.replica.get_leading_term();
         let pages = &mut self.transfer.outgoing_pages;
         pages.retain(|_, page| Some(page.term) == term && now_ms < page.expiry_ms);
+        self.send_chunks();
 
         let Some(leader) = self.replica.get_leader() else {
             if let Some(request) = &mut self.transfer.request {
@@ -157,16 +164,19 @@ impl<H: HistoryStore> Node<H> {
             return Ok(());
         }
         let cached = self.transfer.outgoing_pages.remove(&follower);
-        let (page_id, encoded) =
+        let (page_id, encoded, required_write_count) =
             match cached.filter(|page| (page.nonce, page.term) == (nonce, term)) {
-                Some(page) => (page.page_id, page.encoded),
+                Some(page) => (page.page_id, page.encoded, page.required_write_count),
                 None if !self.history.contains(start)? => {
                     let message = SiblingMessage::HistoryDiverged { nonce };
                     self.effects.push_back(Effect::SendSibling { to: follower, message });
                     return Ok(());
                 }
                 None => match self.read_page(follower, start, snapshot)? {
-                    Some(page) => (self.rng.random(), Bytes::from(encode(&page))),
+                    Some(page) => {
+                        let write_count = self.prepare_page(&page, snapshot);
+                        (self.rng.random(), Bytes::from(encode(&page)), write_count)
+                    }
                     // The follower asks again.
                     None => return Ok(()),
                 },
@@ -184,11 +194,42 @@ impl<H: HistoryStore> Node<H> {
             is_last: end == page_bytes,
             history_bytes: self.history_end.offset,
         };
-        self.effects.push_back(Effect::SendSibling { to: follower, message });
-        let expiry_ms = self.now.monotonic_ms + PAGE_LIFETIME_MS;
-        let page = OutgoingPage { nonce, page_id, term, encoded, expiry_ms };
+        let (expiry_ms, unsent_chunk) = (self.now.monotonic_ms + PAGE_LIFETIME_MS, Some(message));
+        let page = OutgoingPage {
+            nonce,
+            page_id,
+            term,
+            encoded,
+            expiry_ms,
+            required_write_count,
+            unsent_chunk,
+        };
         self.transfer.outgoing_pages.insert(follower, page);
+        self.send_chunks();
         Ok(())
+    }
+
+    /// Returns the number of writes that must be durable before `page` leaves.
+    ///
+    /// A follower without the history can serve no snapshot, and has no entry from before its own. After a
+    /// restart, this node can therefore follow it only if its disk says that those entries are committed.
+    fn prepare_page(&mut self, (_, install): &Page, snapshot: SnapshotPolicy) -> u64 {
+        if install.is_none() || snapshot != SnapshotPolicy::FirstPage {
+            return 0;
+        }
+        self.replica.write_committed_index();
+        self.drain_replica();
+        self.write_count
+    }
+
+    fn send_chunks(&mut self) {
+        for (&to, page) in &mut self.transfer.outgoing_pages {
+            if page.required_write_count <= self.transfer.completed_write_count {
+                self.effects.extend(
+                    page.unsent_chunk.take().map(|message| Effect::SendSibling { to, message }),
+                );
+            }
+        }
     }
 
     /// Returns the page at `start`, unless one of its entries is damaged.

@@ -77,7 +77,7 @@ impl Replica {
     pub(super) fn restart_as_learner(&mut self) {
         // A snapshot that is resumed twice repeats the state of `rng`.
         self.boot_id = self.rng.next_u64() ^ self.clock.get_unix_ms();
-        self.is_voter = false;
+        (self.is_voter, self.sync_index) = (false, None);
         self.takeover.end_claim();
         self.follower = FollowerState::default();
         self.become_leaderless();
@@ -97,6 +97,7 @@ impl Replica {
             self.follower.is_ack_due = true;
             return;
         }
+        self.sync_index.get_or_insert(append.committed_index);
         let verified_index = self.get_verified_index();
         let has_unverified_entries = verified_index < self.log.get_last_index();
 

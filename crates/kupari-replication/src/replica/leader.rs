@@ -136,6 +136,7 @@ impl Replica {
         if is_counted || leadership.partner_boot_id == Some(state.boot_id) {
             progress.count_ack(&ack);
             leadership.voter_heard_ms = self.clock.get_ms();
+            self.sync_index.get_or_insert(self.log.get_committed_index());
         }
         if !is_excluded && (state.is_voter || progress.is_admitted()) {
             progress.admitted_round = progress.admitted_round.max(ack.round);

@@ -60,6 +60,18 @@ impl Replica {
         }
     }
 
+    /// Returns whether this disk has all that the member had committed at some time since the last `true`.
+    /// The status alone lags by a timeout, during which the siblings may continue without this node.
+    pub fn take_sync_proof(&mut self) -> bool {
+        let durable_index = match self.role {
+            Role::Leader(_) if self.get_quorum_size() == 1 => return true,
+            Role::Leader(_) => self.log.get_durable_index(),
+            Role::Follower { .. } => self.follower.matched_index.min(self.log.get_durable_index()),
+            Role::Leaderless { .. } | Role::Candidate(_) => return false,
+        };
+        self.sync_index.take_if(|index| *index <= durable_index).is_some()
+    }
+
     /// A follower has no links to other members, so only a former leader knows that it has no uplink.
     fn list_impairments(&self) -> BTreeSet<(ReplicaId, Impairment)> {
         let own_id = self.config.replica;

@@ -310,3 +310,30 @@ fn excluded_node_is_readmitted_while_the_disk_of_a_restarted_partner_hangs() {
     cluster.commit(0, 1);
     assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
 }
+
+#[test]
+fn node_proves_to_be_in_sync_only_with_a_new_message_and_a_current_disk() {
+    for node in [0, 1] {
+        let mut cluster = Cluster::start(3);
+        let take_two_proofs = |cluster: &mut Cluster| {
+            cluster.get_process(node).replica.take_sync_proof();
+            cluster.run_for(250);
+            assert_eq!(cluster.get_replica(node).get_status().waiting_on, None);
+            cluster.get_process(node).replica.take_sync_proof()
+        };
+        cluster.run_for(250);
+        assert!(take_two_proofs(&mut cluster));
+
+        cluster.nodes[node].is_disk_stalled = true;
+        cluster.commit(0, 1);
+        cluster.run_for(250);
+        assert!(!take_two_proofs(&mut cluster));
+        cluster.nodes[node].is_disk_stalled = false;
+        cluster.run_for(250);
+        assert!(take_two_proofs(&mut cluster));
+
+        cluster.isolate(node);
+        cluster.run_for(20);
+        assert!(!take_two_proofs(&mut cluster));
+    }
+}

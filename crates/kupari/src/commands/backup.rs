@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use kupari_node::Setup;
 use kupari_node::storage::{
-    BackupOptions, Identity, SYNC_TIMEOUT, StorageError, create_backup, wait_for_heartbeats,
+    BackupOptions, Identity, SYNC_TIMEOUT, StorageError, check_directory_owner, create_backup,
+    wait_for_heartbeats,
 };
 
 use crate::interruption::run_interruptible;
@@ -32,15 +33,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
-    if !args.allow_incomplete
-        && !is_own_node_running(&setup)?
-        && let Some(sibling) = find_running_sibling(&setup)?
-    {
-        bail!(
-            "this node is stopped while node {sibling} runs, so it is not in sync with its member; \
-             back up another node, or pass --allow-incomplete"
-        );
-    }
     let (identity, output_directory) = (Identity::from(&setup), args.output_directory.clone());
     let summary = run_interruptible(move |cancellation| {
         let options = BackupOptions {
@@ -49,10 +41,11 @@ pub fn run(args: Args) -> Result<()> {
             cancellation: cancellation.clone(),
         };
         let directory = &setup.config.data_directory;
-        let sync_result = match options.allow_incomplete {
-            true => Ok(()),
-            false => wait_for_heartbeats(directory, SYNC_TIMEOUT, cancellation),
-        };
+        let mut sync_result = Ok(());
+        if !options.allow_incomplete {
+            sync_result = wait_for_heartbeats(directory, SYNC_TIMEOUT, cancellation);
+            reject_stopped_node(&setup)?;
+        }
         match sync_result.and_then(|()| {
             create_backup(directory, identity, &setup.membership, &output_directory, &options)
         }) {
@@ -68,4 +61,22 @@ pub fn run(args: Args) -> Result<()> {
         println!("backed up {summary} to {}", args.output_directory.display());
     }
     Ok(())
+}
+
+/// Fails if the node has siblings and is stopped. Nothing on its disk shows whether they have written since.
+fn reject_stopped_node(setup: &Setup) -> Result<()> {
+    if setup.list_replicas().len() == 1 || is_own_node_running(setup)? {
+        return Ok(());
+    }
+    check_directory_owner(&setup.config.data_directory, setup.into())?;
+    match find_running_sibling(setup)? {
+        Some(sibling) => bail!(
+            "this node is stopped while node {sibling} runs, so it is not in sync with its member; \
+             back up another node, or pass --allow-incomplete"
+        ),
+        None => bail!(
+            "this node is stopped, so it may lack writes that its siblings have acknowledged; \
+             back up a running node, or pass --allow-incomplete"
+        ),
+    }
 }

@@ -39,7 +39,8 @@ async fn unknown_version_is_refused_and_no_file_changes() {
     let settle = &["settle", "--config", node_config][..];
     let create_backup = &["backup", "--config", node_config, "--output-directory", &new_backup][..];
     let restore = &["restore", "--config", node_config, "--backup-directory", backup, "--replace"];
-    let arguments = ["backup", "--config", node_config, "--output-directory", backup];
+    let arguments =
+        ["backup", "--allow-incomplete", "--config", node_config, "--output-directory", backup];
     expect_success(run_kupari(arguments).await);
 
     let cases = [

@@ -76,12 +76,11 @@ async fn wait_until_chain_is_current(cluster: &Cluster, node: NodeId) {
 }
 
 /// Returns the directory of a new backup of `node`.
-async fn create_backup(cluster: &Cluster, node: NodeId) -> String {
+async fn create_backup(cluster: &Cluster, node: NodeId, options: &[&str]) -> String {
     let directory = cluster.directory().join(format!("backup-{node}")).display().to_string();
     let config = cluster.get_process(node).get_config_file().display().to_string();
-    expect_success(
-        run_kupari(["backup", "--config", &config, "--output-directory", &directory]).await,
-    );
+    let arguments = ["backup", "--config", &config, "--output-directory", &directory];
+    expect_success(run_kupari(arguments.iter().chain(options)).await);
     directory
 }
 
@@ -147,7 +146,7 @@ async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_
     queue_payment(&cluster, "cancelled").await;
     let kept = queue_payment(&cluster, "kept").await;
     wait_until_idle(&cluster).await;
-    let backup_directory = create_backup(&cluster, nodes[0]).await;
+    let backup_directory = create_backup(&cluster, nodes[0], &[]).await;
     cluster.partition_members(&[&[MEMBER]]);
     cluster
         .wait_for_member_status(MEMBER, "is isolated", |status| status.connected_member_count == 1)
@@ -211,7 +210,7 @@ async fn cancellation_survives_a_restore_a_network_restart_and_a_confirmation() 
     let cluster = Cluster::start_uniform(1).await;
     let (client, node) = (cluster.create_client(MEMBER), NodeId::new(MEMBER, 0));
     let restored = queue_payment(&cluster, "restored").await;
-    let backup_directory = create_backup(&cluster, node).await;
+    let backup_directory = create_backup(&cluster, node, &[]).await;
     let forgotten = queue_payment(&cluster, "forgotten").await;
     cancel_payment(&cluster, "restored").await;
     cancel_payment(&cluster, "forgotten").await;
@@ -254,7 +253,7 @@ async fn restore_of_one_node_of_three_is_no_rollback() {
     for &node in &nodes {
         wait_until_idle(&cluster).await;
         cluster.kill(&nodes).unwrap();
-        let backup_directory = create_backup(&cluster, node).await;
+        let backup_directory = create_backup(&cluster, node, &["--allow-incomplete"]).await;
         cluster.wipe(&[node]).unwrap();
         restore_backup(&cluster, node, &backup_directory).await;
         cluster.restart_and_wait(&nodes).await;
