@@ -103,6 +103,17 @@ spec:
   ports:
     - {name: api, port: 7001}
 ---
+# For `kupari status` and the console while the member has no leader, when kupari-api has no endpoint.
+apiVersion: v1
+kind: Service
+metadata:
+  name: kupari-status
+spec:
+  publishNotReadyAddresses: true
+  selector: {app: kupari}
+  ports:
+    - {name: api, port: 7001}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

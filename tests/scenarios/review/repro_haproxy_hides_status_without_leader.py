@@ -1,4 +1,3 @@
-# open:
 """Behind the shipped HAProxy, `kupari status` cannot name the cause and the console does not load while the member
 has no leader, although a running node serves both. `--control` uses the shipped nginx with the same fault.
 """
