@@ -14,7 +14,7 @@ use kupari_client::{EarlierAttempts, MemberClient, NodeClient};
 use crate::connection::ConnectionArgs;
 use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
 
-/// The longest `wait` of one request, so that a payment that needs an approval is noticed.
+/// The longest `wait` of one request, so that a payment that starts to wait for an action is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
 /// How long a node may take to say whether an id is in use, which only labels the result.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -178,13 +178,12 @@ pub async fn submit_single_payment(
     let retry_advice =
         format!("repeat the command with --id {:?}, which cannot pay twice", request.id);
 
-    let is_deferred = request.hold || request.process_after > Some(Timestamp::now());
     let start = Instant::now();
     let mut first_replayed = None;
     let submission = loop {
-        // A node waits for a final status, which a deferred payment does not get within `wait`.
-        let max_wait =
-            if is_deferred && first_replayed.is_none() { Duration::ZERO } else { POLL_WAIT };
+        // A node waits for a final status. Only the first answer shows whether the payment waits for
+        // its time, an approval or a release instead.
+        let max_wait = if first_replayed.is_none() { Duration::ZERO } else { POLL_WAIT };
         let wait = options.wait.saturating_sub(start.elapsed()).min(max_wait);
         let (result, earlier_attempts) =
             client.call_traced(|node| node.submit_payment(&request, wait)).await;
