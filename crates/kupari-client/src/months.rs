@@ -1,4 +1,4 @@
-//! The month names of European languages, as spreadsheets and exports write them.
+//! The month names of European languages and Hebrew, as spreadsheets and exports write them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -20,8 +20,8 @@ macro_rules! list_month_tables {
 /// The months from 1 to 12 that each folded name has in any language.
 static MONTHS_BY_NAME: LazyLock<BTreeMap<String, BTreeSet<i8>>> = LazyLock::new(|| {
     let tables = list_month_tables!(
-        bg_BG cs_CZ da_DK de_AT de_DE el_GR en_US es_ES et_EE fi_FI fr_FR hr_HR hu_HU it_IT lt_LT
-        lv_LV nb_NO nl_NL pl_PL pt_PT ro_RO ru_RU sk_SK sl_SI sv_SE tr_TR uk_UA
+        bg_BG ca_ES cs_CZ da_DK de_AT de_DE el_GR en_US es_ES et_EE fi_FI fr_FR ga_IE he_IL hr_HR hu_HU
+        it_IT lt_LT lv_LV nb_NO nl_NL pl_PL pt_PT ro_RO ru_RU sk_SK sl_SI sv_SE tr_TR uk_UA
     );
     let names = tables.into_iter().flatten().flat_map(|names| names.iter().copied().zip(1..));
     let mut months = BTreeMap::<_, BTreeSet<_>>::new();
@@ -38,6 +38,8 @@ pub fn list_months(word: &str) -> Vec<i8> {
     let word = fold_text(word);
     // A Finnish date has the partitive, as in `tammikuuta`.
     let name = word.strip_suffix("ta").filter(|name| name.ends_with("kuu")).unwrap_or(&word);
+    // A Hebrew date has a preposition as a prefix, with which no month name starts.
+    let name = name.strip_prefix('\u{5d1}').unwrap_or(name);
     MONTHS_BY_NAME.get(name).into_iter().flatten().copied().collect()
 }
 

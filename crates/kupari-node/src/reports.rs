@@ -34,6 +34,7 @@ use tokio::time::sleep;
 pub use self::catalog::StatementCatalog;
 pub use self::duplicate_rule::{
     FileRow, INVOICE_ROW_COUNT_KEY, InvoiceGroups, PaymentFields, Probe, find_file_duplicates,
+    is_plural_label,
 };
 pub use self::export::{can_export, export_statement};
 pub use self::fingerprint::{Fingerprint, FingerprintMap, PaymentSelector};

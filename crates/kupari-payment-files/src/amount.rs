@@ -32,6 +32,14 @@ pub fn parse_amount(text: &str) -> Result<u64> {
         }
         _ => (text, "0"),
     };
+    ensure!(
+        !(whole == text && text.len() > 1 && text.starts_with('0') && text.parse::<u64>().is_ok()),
+        "with leading zeros, this may be in cents; write it like 1250.00"
+    );
+    // A database exports `1250.5000`. With three digits, they may be a group.
+    let is_padded = fraction.len() > 3 && fraction.bytes().skip(2).all(|byte| byte == b'0');
+    let fraction = fraction.get(..2).filter(|_| is_padded).unwrap_or(fraction);
+    let whole = if whole.is_empty() && !text.is_empty() { "0" } else { whole };
     let groups: Vec<&str> = whole.split(GROUP_SEPARATORS).collect();
     let result = parse_decimal(&format!("{}.{fraction}", groups.concat()));
     if result == Err(AmountError::Malformed) {
@@ -72,10 +80,12 @@ mod tests {
             "1\u{202f}250\u{202f}000,5",
             "1'250'000.50",
             "12,50,000.50",
+            "1250000.5000",
         ];
         for text in spellings {
             assert_eq!(parse_amount(text).unwrap(), 125_000_050, "{text}");
         }
+        assert_eq!([".50", ",5"].map(|text| parse_amount(text).unwrap()), [50, 50]);
         for text in ["1250000", "1,250,000", "1.250.000", "1 250 000"] {
             assert_eq!(parse_amount(text).unwrap(), 125_000_000, "{text}");
         }
@@ -100,6 +110,8 @@ mod tests {
             ("1.250", "either a thousands separator"),
             ("1,250.505", "never rounded"),
             ("0.30000000000000004", "never rounded"),
+            ("1250.5001", "never rounded"),
+            ("0000125050", "may be in cents"),
             ("1,25.00", "irregular"),
             ("12 50", "irregular"),
             ("1.2.3", "irregular"),
@@ -123,8 +135,12 @@ mod tests {
             // No digit is dropped, added or rounded: only the decimal point's position is read.
             let digits: u64 =
                 text.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
-            let is_exact =
-                [1, 10, 100].iter().any(|&factor| digits.checked_mul(factor) == Some(amount));
+            let is_padded = text.rsplit_once(DECIMAL_MARKS).is_some_and(|(_, fraction)| {
+                let factor = 10u64.checked_pow(fraction.len().saturating_sub(2) as u32);
+                fraction.len() > 3 && factor.and_then(|it| amount.checked_mul(it)) == Some(digits)
+            });
+            let is_exact = is_padded
+                || [1, 10, 100].iter().any(|&factor| digits.checked_mul(factor) == Some(amount));
             assert!(amount > 0 && is_exact, "{text:?} is read as {amount}");
         }
     }

@@ -8,7 +8,7 @@ mod readings;
 mod rows;
 mod titles;
 mod total_rows;
-mod vocabulary;
+pub(crate) mod vocabulary;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,7 +66,6 @@ pub fn read_rows(
         .with_context(describe_header)?;
     check_declared_columns(profile, &columns).with_context(describe_header)?;
     let fields = &index_fields(&columns)?;
-    let title_texts = Vec::from_iter(titles.iter().map(format_title));
     let draft = ProfileDraft {
         base: profile.clone(),
         columns,
@@ -77,7 +76,7 @@ pub fn read_rows(
         unclear_date: (fields.get(&Field::PaymentDate).filter(|_| profile.date_format.is_none()))
             .and_then(|&index| infer_date_format(&mut payment_date_parser, &records, index).err()),
         unclear_titles: list_unclear_titles(
-            &title_texts,
+            &titles,
             profile,
             validator,
             &date_parser.without_serial_format(),
@@ -106,7 +105,7 @@ pub fn read_rows(
         payment_date_parser: &payment_date_parser,
         now,
     };
-    validator.titles = title_texts;
+    validator.titles = titles.iter().map(format_title).collect();
     validator.has_stable_ids = profile.has_stable_ids;
     validator.has_date_column = fields.contains_key(&Field::PaymentDate)
         || draft.columns.iter().any(|column| column.rule == Some(Rule::PastDate));
@@ -410,8 +409,7 @@ mod tests {
         assert!(errors[0].contains("may be truncated"), "{errors:?}");
         let errors = validate_text("id,payee,amount\na,Acme,\"1,25").unwrap().errors;
         assert!(errors[0].contains("not closed"), "{errors:?}");
-        let text =
-            "id,payee,amount,currency\na,Acme,1,EUR\nb,Acme,2,eur\nc,Acme,3,SEK\nd,Acme,4,\n";
+        let text = "id,payee,amount,currency\na,Acme,1,EUR\nb,Acme,2,eur\nc,Acme,3,SEK\nd,Acme,4,\ne,Acme,5,€\n";
         let expected = "line 4: currency is \"SEK\", but the network's currency is EUR";
         assert_eq!(validate_text(text).unwrap().errors, [expected]);
     }

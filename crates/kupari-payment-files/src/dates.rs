@@ -178,9 +178,10 @@ impl DateParser {
 }
 
 /// Returns the interpretations of a day, a month name in any known language, and a full year, as in
-/// `8. Januar 2027` and `8 de enero de 2027`.
+/// `8. Januar 2027`, `8 de enero de 2027` and `8 января 2027 г.`.
 fn parse_written_date(text: &str) -> Vec<ParsedDate> {
-    let words = text.split([' ', '.', '-']).filter(|word| !matches!(*word, "" | "de"));
+    let words = text.split(|it: char| it.is_whitespace() || matches!(it, '.' | '-'));
+    let words = words.filter(|word| !matches!(*word, "" | "de" | "del" | "г" | "р" | "r"));
     let [day, month, year] = Vec::from_iter(words.take(4))[..] else { return Vec::new() };
     let (Ok(day), Ok(year @ MIN_YEAR..)) = (day.parse(), year.parse()) else { return Vec::new() };
     let dates = list_months(month).into_iter().filter_map(|month| Date::new(year, month, day).ok());

@@ -185,6 +185,8 @@ impl Reader<'_> {
         position: u64,
         group_options: Options,
     ) -> Result<u64> {
+        let is_cheque = find_element(transaction, "ChqInstr")?.is_some();
+        ensure!(!is_cheque, "ChqInstr asks for a cheque, but only transfers are supported");
         let amount_element = find_element(transaction, "Amt/InstdAmt")?;
         let text = require_text(transaction, "Amt/InstdAmt")?;
         let amount = parse_xml_amount(&text).with_context(|| format!("InstdAmt {text:?}"))?;

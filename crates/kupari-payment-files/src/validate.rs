@@ -1,6 +1,6 @@
 //! The rules for the rows of a payment file, whatever its format.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +13,7 @@ use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS, format_account_id};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::amount::{parse_amount, strip_currency};
+use super::csv_file::vocabulary::VOCABULARY;
 use super::{MAX_ROW_COUNT, Row};
 
 /// The number of errors or warnings whose texts are kept.
@@ -50,6 +51,8 @@ pub struct Validator {
     /// The line of each row that may be a total, or whose repeat no check could recognize. Each has a
     /// warning. The key is the row's id, because one line of XML may have many rows.
     pub suspect_lines: HashMap<String, u64>,
+    /// The ids of the rows with a text such as `On hold`. Each has a warning.
+    pub blocked_ids: HashSet<String>,
     pub payer: String,
     pub currency: Currency,
     /// The command's options, for the fields that a file does not have.
@@ -86,6 +89,7 @@ impl Validator {
             warnings: Vec::new(),
             warning_count: 0,
             suspect_lines: HashMap::new(),
+            blocked_ids: HashSet::new(),
             payer: payer.to_owned(),
             currency,
             names_by_lowercase: names.collect(),
@@ -144,6 +148,14 @@ impl Validator {
             return self.add_error(
                 line,
                 format!("the file lists more than {MAX_ROW_COUNT} invoices; split it"),
+            );
+        }
+        let mut texts = cells.texts.iter().chain(cells.metadata.iter().map(|(_, value)| value));
+        if let Some(text) = texts.find(|text| VOCABULARY.forbids_payment(text)) {
+            self.blocked_ids.insert(payment.id.clone());
+            self.add_warning(
+                line,
+                format_args!("the text {} may forbid this payment", quote(text)),
             );
         }
         for invoice in cells.listed_invoices.iter().cloned() {
@@ -205,7 +217,8 @@ impl Validator {
 
     fn check_currency(&self, text: &str) -> Result<()> {
         ensure!(
-            text.is_empty() || text.eq_ignore_ascii_case(self.currency.as_str()),
+            text.eq_ignore_ascii_case(self.currency.as_str())
+                || strip_currency(text, self.currency).is_empty(),
             "currency is {}, but the network's currency is {}",
             quote(text),
             self.currency

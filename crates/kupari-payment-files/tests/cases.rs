@@ -33,6 +33,7 @@ fn read_payments(text: &str, profile: &Profile, template: NewPayment) -> Result<
     csv_file::read_rows(&decode_file(text.into(), None)?, profile, &mut validator, &NOW.parse()?)?;
     ensure!(validator.errors.is_empty(), "{}", validator.errors.join("; "));
     ensure!(validator.suspect_lines.is_empty(), "{}", validator.warnings.join("; "));
+    ensure!(validator.blocked_ids.is_empty(), "{}", validator.warnings.join("; "));
     Ok(validator.rows.into_iter().map(|row| row.to_payment()).collect())
 }
 
@@ -252,13 +253,15 @@ fn proposed_rule_stops_a_later_file_with_an_instruction() {
 #[test]
 fn column_with_an_identifier_or_another_payee_is_never_dropped() {
     let invoice_names = "Invoice Nr|Invoice ID|Invoice Ref|Supplier invoice no|Rechnungsnummer|Rechnungs-Nr.|Laskun numero|\
-                         External Document No.|N° de facture|Inv #|Fakturanr|Numer faktury";
+                         External Document No.|N° de facture|Inv #|Fakturanr|Numer faktury|Document No|Document number|\
+                         Belegnummer|Voucher|Invoice details|Invoice description|Invoice text|Customer invoice no|Rechnungsbezeichnung";
     let reference_names =
         "Payment reference|Ref|Your ref|Verwendungszweck|Viite|Viitenumero|Payment details";
     for (names, cell, rule) in [
         (invoice_names, "RE-8101", "invoice"),
         (reference_names, "RE-8101", "reference"),
-        ("Description|Notes", "Freight, invoice 8101", "reference"),
+        ("Description|Notes|Selite|Libellé|Purpose", "Freight, invoice 8101", "reference"),
+        ("Description|Details|Buchungstext", "RE-8101", "reference"),
         ("Shipment No", "S-1", "shipment"),
         ("Empfänger|Saaja|Payee account|To", "member-2", "?"),
     ] {
@@ -268,4 +271,33 @@ fn column_with_an_identifier_or_another_payee_is_never_dropped() {
             assert!(draft.to_toml().contains(&format!("= {rule:?}")), "{}", draft.to_toml());
         }
     }
+}
+
+#[test]
+fn only_an_instruction_in_a_text_field_stops_a_run() {
+    let instructions = "On hold|ON HOLD|DO NOT PAY|Don't pay yet|HOLD - damaged goods|HOLD damaged goods|Invoice 88 on hold|\
+                        Invoice 88 (disputed)|Invoice 88 cancelled|4711 VOID|Freight, already paid|*** blocked ***|Not to be paid|\
+                        Hold until delivery|Pay after 15.03.2027|Not approved|Nicht zahlen|Rechnung 88 gesperrt|Ne pas payer|Älä maksa";
+    let descriptions = "Invoice 88|Cargo hold cleaning|Hold 2 cleaning|Cancelled trip fee|Draft survey|Paid parking|Blocked drain repair|\
+                        Duplicate keys|Invoice 88, credit note 12|Carton holder|Lisbon holdings|Delivery 15.03.2027|CARGO HOLD CLEANING";
+    let mut failures = Vec::new();
+    for name in ["reference", "memo", "invoice", "metadata.note"] {
+        for (texts, is_stopped) in [(instructions, true), (descriptions, false)] {
+            let texts = texts.split('|');
+            let is_wrong = |text: &&str| match read_with_column(name, text) {
+                Ok(_) => is_stopped,
+                Err(error) => !is_stopped || !error.to_string().contains("may forbid"),
+            };
+            failures.extend(texts.filter(is_wrong).map(|text| (name, text)));
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+/// The file is also a valid one, whose second row pays 500.00 for the shipment 1250.
+#[test]
+#[should_panic(expected = "a shifted row is paid")]
+fn shifted_row_that_equals_a_valid_row_is_refused() {
+    let text = "id,payee,reference,amount,shipment\na,member-1,Invoice 86,700,7001\nb,member-1,Invoice 87,500,1250\n";
+    assert!(read_with_profile(text, &Profile::default()).is_err(), "a shifted row is paid");
 }

@@ -18,6 +18,7 @@ use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{AccountQuery, Member, NewPayment, Status};
 use kupari_client::{MemberClient, NodeClient};
 use kupari_files::table::read_bytes;
+use kupari_payment_files::time_zone::find_system_zone;
 use kupari_payment_files::{Row, Validator, decode_file, pain_file};
 
 use self::checks::{RowCheck, check_rows};
@@ -112,16 +113,21 @@ pub async fn execute_run(
     );
     print_messages("warning", &validator.warnings, validator.warning_count);
     // The braces free the validator's other fields.
-    let Validator { mut rows, invoice_rows, suspect_lines, template, .. } = { validator };
+    let Validator { mut rows, invoice_rows, suspect_lines, blocked_ids, template, .. } =
+        { validator };
 
+    let zone = find_system_zone();
     let version = CheckVersion::fetch(client, node.map(|node| node.format_version)).await?;
     let (checks, warnings) = check_rows(client, &mut rows, |payment, check| {
         duplicates::restore_row_count(payment, check)
             | ((is_xml || has_date_column)
-                && preview::restore_submitted_options(payment, check, &template, is_xml))
+                && preview::restore_submitted_options(payment, check, &template, is_xml, &zone))
     })
     .await?;
     warnings.print("warning");
+    if args.atomic {
+        check_atomic_options(&rows)?;
+    }
     let (mut file_check, invoice_groups) =
         find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
     duplicates::record_row_counts(&mut rows, &checks, &invoice_groups);
@@ -130,7 +136,11 @@ pub async fn execute_run(
     duplicates.print("warning");
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     let result_encoding = args.encoding.unwrap_or(UTF_8);
-    let preview = Preview::new(payer, currency, &rows, &checks, duplicates.count_rows());
+    let blocked_rows = Vec::from_iter(rows.iter().zip(&checks).filter_map(|(row, check)| {
+        (check.is_payable() && blocked_ids.contains(row.id())).then_some(row)
+    }));
+    let preview =
+        Preview::new(payer, currency, &rows, &checks, duplicates.count_rows(), blocked_rows.len());
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
     {
@@ -163,12 +173,12 @@ pub async fn execute_run(
     }
     eprintln!("{preview}");
     let overrides = match args.yes {
-        true => args.duplicates.check_overrides(&rows, duplicates)?,
+        true => args.duplicates.check_overrides(&rows, duplicates, &blocked_rows)?,
         false => confirm_run().map(|()| Overrides::default())?,
     };
     let mut guard = DuplicateGuard::new(client, &rows, &checks, file_check, overrides, version);
     if !args.yes {
-        // The question may have been open for hours, and a plain submission outdates no check.
+        // The question may have been open for hours, and before format version 9 nothing outdates a check.
         guard
             .repeat_check(&Vec::from_iter(0..rows.len()))
             .await
@@ -193,6 +203,31 @@ pub async fn execute_run(
     submit_result.context("the run stopped; repeat the command, which cannot pay a row twice")?;
     write_result.with_context(|| format!("cannot write {}", result_path.display()))?;
     summary.check_success(wait.is_zero())
+}
+
+/// Fails if the member would reject `rows` as one atomic request, because they differ in when they
+/// are paid or fail.
+fn check_atomic_options(rows: &[Row]) -> Result<()> {
+    let Some(first_row) = rows.first() else { return Ok(()) };
+    let first = first_row.to_payment();
+    for row in rows {
+        let payment = row.to_payment();
+        for (field, is_equal) in [
+            ("priority", payment.priority == first.priority),
+            ("payment date or process_after", payment.process_after == first.process_after),
+            ("expires_at", payment.expires_at == first.expires_at),
+            ("on_insufficient_funds", payment.on_insufficient_funds == first.on_insufficient_funds),
+        ] {
+            ensure!(
+                is_equal,
+                "--atomic needs the same {field} in every row, but line {} differs from line {}; \
+                 nothing was submitted",
+                row.line,
+                first_row.line
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Keeps an extension that may distinguish two files, as in `pay.2027-01-07`.

@@ -12,6 +12,7 @@ mod date_format;
 mod invoice_groups;
 mod invoice_numbers;
 mod invoice_parser;
+mod invoice_sequences;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ pub use self::invoice_groups::{INVOICE_ROW_COUNT_KEY, InvoiceGroups};
 use self::invoice_numbers::{
     Evidence, Invoices, extract_invoices, is_reference_bare, strip_zero_fraction,
 };
+pub use self::invoice_parser::is_plural_label;
 use super::Fingerprint;
 use super::fingerprint::FingerprintTable;
 use super::invoice_list::{
@@ -340,6 +342,22 @@ impl<'a> Collector<'a> {
         }
         for invoice in &invoices.single_invoices {
             self.add_label(Source::Invoice, invoice);
+        }
+        for mention in &invoices.mentions {
+            self.add_mention(mention);
+        }
+    }
+
+    /// Matches like a number inside a reference.
+    fn add_mention(&mut self, text: &str) {
+        let numbers = list_numbers(Source::Invoice, text).into_iter();
+        let numbers = Vec::from_iter(numbers.map(|(series, number)| (series, list_forms(number))));
+        match self.side {
+            Side::Record => self.add_numbers(Criterion::Number, Source::Reference, &numbers),
+            Side::Probe => {
+                self.add_numbers(Criterion::Number, Source::Invoice, &numbers);
+                self.add_numbers(Criterion::Reference, Source::BareReference, &numbers);
+            }
         }
     }
 

@@ -16,6 +16,10 @@ use crate::profile::{Column, Field, Profile, Rule, find_metadata_key, fold_name}
 use crate::validate::Validator;
 
 const MAX_SAMPLE_COUNT: usize = 5;
+/// Bounds the work per cell.
+const MAX_CELL_BYTES: usize = 2_048;
+/// A shorter number in a description is more often a quantity.
+const MIN_IDENTIFIER_DIGIT_COUNT: usize = 4;
 
 /// The index of the column that sets each field.
 pub type FieldIndexes = BTreeMap<Field, usize>;
@@ -59,7 +63,10 @@ struct ValueSummary {
     is_net_amount: bool,
     /// Whether a cell may forbid its row's payment, or contradicts one of its fields.
     has_blocking_value: bool,
-    mentions_invoice: bool,
+    is_document: bool,
+    is_description: bool,
+    /// The field for a cell that may be the only one with its row's invoice number.
+    identifier_field: Option<Field>,
     has_digit: bool,
     has_non_integer: bool,
     /// Whether one of `samples` is a number that is no date.
@@ -103,11 +110,15 @@ impl Classifier<'_> {
             let name = header.get_field(column.index);
             let term = normalize_term(name);
             // A payment's texts cannot be added later, and the check for duplicates needs them.
-            let lacks_identifier =
-                [Field::Invoice, Field::Reference].iter().all(|it| !fields.contains_key(it));
-            let named_field = VOCABULARY
-                .find_proposed_field(&term)
-                .or((values.mentions_invoice && lacks_identifier).then_some(Field::Reference));
+            let named_field = VOCABULARY.find_proposed_field(&term);
+            let is_named = named_field.is_some_and(|field| {
+                Field::TEXTS.contains(&field)
+                    || is_foreign_layout && !assigned_fields.contains(&field)
+            });
+            let identifier_field = values
+                .identifier_field
+                .map(|field| if assigned_fields.contains(&field) { Field::Memo } else { field });
+            let named_field = if is_named { named_field } else { identifier_field.or(named_field) };
             let has_texts = named_field.is_some_and(|field| Field::TEXTS.contains(&field))
                 && !values.samples.is_empty();
             let proposed_field = named_field.filter(|field| {
@@ -172,6 +183,8 @@ impl Classifier<'_> {
                 is_party: VOCABULARY.is_party_name(term),
                 is_condition: VOCABULARY.condition_names.contains(term),
                 is_net_amount: VOCABULARY.net_amount_names.contains(term),
+                is_document: VOCABULARY.is_document_name(term),
+                is_description: is_note || VOCABULARY.description_parts.has_substring_of(term),
                 ..ValueSummary::default()
             }
         }));
@@ -182,6 +195,8 @@ impl Classifier<'_> {
         for record in records.iter_remaining().take_while(|_| is_needed) {
             let [amount, payee, currency] = [Field::Amount, Field::Payee, Field::Currency]
                 .map(|field| fields.get(&field).map(|&index| record.get_field(index)));
+            let identifiers = [Field::Invoice, Field::Reference, Field::Memo, Field::Id]
+                .map(|field| fields.get(&field).map_or("", |&index| record.get_field(index)));
             let tax = tax_index.map(|index| record.get_field(index));
             let unassigned = columns.iter().zip(&mut summaries).take(record.field_count());
             min_field_count = min_field_count.min(record.field_count());
@@ -196,8 +211,14 @@ impl Classifier<'_> {
                         && currency.is_none_or(str::is_empty)
                         && VOCABULARY.is_other_currency(cell, self.validator.currency);
                 if !cell.is_empty() {
+                    let cell = &cell[..cell.floor_char_boundary(MAX_CELL_BYTES)];
                     summary.has_blocking_value = summary.has_blocking_value
-                        || summary.is_note && is_unclear_note(cell, self.date_parser, self.now);
+                        || match summary.is_note {
+                            true => is_unclear_note(cell, self.date_parser, self.now),
+                            false => VOCABULARY.forbids_payment(cell),
+                        };
+                    summary.identifier_field = (summary.identifier_field)
+                        .or_else(|| self.find_identifier_field(summary, cell, identifiers));
                     self.add_value(summary, &cell[..cell.floor_char_boundary(MAX_TERM_BYTES)]);
                 }
             }
@@ -208,6 +229,44 @@ impl Classifier<'_> {
             summary.has_blocking_value |= summary.is_condition || summary.is_net_amount;
         }
         summaries
+    }
+
+    /// Returns the field for `cell`, if it may have an invoice number that its row's fields lack.
+    fn find_identifier_field(
+        &self,
+        summary: &ValueSummary,
+        cell: &str,
+        [invoice, reference, memo, id]: [&str; 4],
+    ) -> Option<Field> {
+        if !invoice.is_empty() || !cell.contains(char::is_numeric) {
+            return None;
+        }
+        let is_new = |text: &str| [reference, memo, id].iter().all(|field| !field.contains(text));
+        let is_identifier = |word: &str, min_digit_count| {
+            word.matches(char::is_numeric).count() >= min_digit_count
+                && is_new(word)
+                && self.date_parser.list_interpretations(word).is_empty()
+        };
+        let mentions_invoice = || {
+            VOCABULARY.find_invoice_number(&list_terms(cell)).is_some_and(|number| {
+                // Beside a reference, `Invoice for week 3` and `Weekly invoice 2027` add nothing.
+                let is_distinctive = number.len() > 1 && !self.has_near_year(number);
+                reference.is_empty() && summary.is_description || is_distinctive && is_new(number)
+            })
+        };
+        let is_word = !cell.contains(char::is_whitespace);
+        if summary.is_document
+            && self.date_parser.list_interpretations(cell).is_empty()
+            && cell.split_whitespace().any(|word| is_identifier(word, 1))
+        {
+            Some(if is_word { Field::Invoice } else { Field::Reference })
+        } else {
+            let is_bare_number = summary.is_description
+                && is_word
+                && reference.is_empty()
+                && is_identifier(cell, MIN_IDENTIFIER_DIGIT_COUNT);
+            (is_bare_number || mentions_invoice()).then_some(Field::Reference)
+        }
     }
 
     /// Returns whether `cell` names a member other than the payer and `payee`.
@@ -242,8 +301,6 @@ impl Classifier<'_> {
                     .list_interpretations(cell)
                     .last()
                     .is_some_and(|latest| latest.time.date() > self.now.date());
-        summary.mentions_invoice = summary.mentions_invoice
-            || summary.may_be_schedule && VOCABULARY.mentions_invoice(&terms);
         summary.has_digit |= cell.contains(char::is_numeric);
         summary.has_non_integer |= cell.parse::<u32>().is_err();
         summary.has_non_member |= self.validator.find_member(cell).is_none();

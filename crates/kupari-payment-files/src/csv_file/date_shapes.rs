@@ -5,6 +5,7 @@ use std::ops::Range;
 use jiff::civil::Date;
 use kupari_client::months::has_month_stem;
 
+use super::titles::follows_past_day;
 use super::vocabulary::{VOCABULARY, list_terms, normalize_term};
 use crate::dates::DateParser;
 
@@ -42,7 +43,13 @@ pub fn has_unread_date(text: &str, parser: &DateParser, today: Date) -> bool {
                 || VOCABULARY.is_export_label(&list_terms(&text[..previous.start]))
                     && !parser.list_interpretations(&text[previous.start..range.end]).is_empty()
         });
-        if may_be_later && !is_continuation && !scanner.has_harmless_label(index) {
+        let ends_period = || {
+            let words = Vec::from_iter(text[..range.start].split_whitespace());
+            let dates = parser.list_interpretations(&text[range.clone()]);
+            matches!(dates[..], [end] if follows_past_day(&words, end.time.date(), today))
+        };
+        if may_be_later && !is_continuation && !ends_period() && !scanner.has_harmless_label(index)
+        {
             return true;
         }
         index += token_count;

@@ -4,12 +4,16 @@
 use anyhow::{Result, ensure};
 use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
+use kupari_node::reports::is_plural_label;
 
 use super::columns::FieldIndexes;
 use super::currencies::is_amount_unit;
 use crate::amount::{parse_amount, strip_currency};
 use crate::profile::Field;
 use crate::validate::Validator;
+
+/// The largest difference between neighbours in a list of invoices that is recognized without a label.
+const MAX_LIST_GAP: u64 = 10;
 
 /// What a file as a whole shows about its columns.
 pub struct Layout {
@@ -145,7 +149,9 @@ impl Layout {
         };
         let head = strip_currency(left, self.currency);
         // `0,00` is no valid amount, but another column may have it.
-        may_end_number && (head == "0" || parse_amount(&format!("{head},{tail}")).is_ok())
+        may_end_number
+            && !head.is_empty()
+            && (head == "0" || parse_amount(&format!("{head},{tail}")).is_ok())
     }
 
     /// Returns whether anything suggests that the real amount is at `candidate_index`. The cells with
@@ -184,13 +190,20 @@ impl Layout {
         }
     }
 
-    /// Returns whether the amount and the text before it look like `Invoices 88,89`: a word, and then
-    /// two numbers of one length.
+    /// Returns whether the amount may be the next item of a list that the text before it starts: that
+    /// text ends with a number that is close to the amount, or with a word and one of the same length,
+    /// or with a word for several invoices and a single number.
     fn may_continue_number_list(&self, record: &Record) -> bool {
         let [text, amount] =
             [self.amount_index - 1, self.amount_index].map(|index| record.get_field(index));
-        text.rsplit_once(' ')
-            .is_some_and(|(_, number)| is_integer(number) && number.len() == amount.len())
+        let prefix = text.trim_end_matches(|character: char| character.is_ascii_digit());
+        let number = &text[prefix.len()..];
+        let (Ok(left), Ok(right)) = (number.parse::<u64>(), amount.parse::<u64>()) else {
+            return false;
+        };
+        left != right && left.abs_diff(right) <= MAX_LIST_GAP.min(left / 10)
+            || prefix.ends_with(' ') && number.len() == amount.len()
+            || prefix.split_whitespace().next_back().is_some_and(is_plural_label)
     }
 }
 

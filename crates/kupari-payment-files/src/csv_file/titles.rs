@@ -21,15 +21,30 @@ pub fn format_title(title: &Record) -> String {
     text[..text.floor_char_boundary(MAX_TITLE_BYTES)].to_owned()
 }
 
-/// Returns the `titles` that `profile` does not ignore, and that have another member's name, a blocking
-/// phrase, a date that may be in the future, or the label of a payment date without a readable date.
+/// Returns the `title` with each cell after its label, if `previous` is a row of such labels as
+/// `Company,Due date`.
+fn apply_label_row(previous: &Record, title: &Record) -> Option<String> {
+    let labels = Vec::from_iter(previous.iter_fields().filter(|field| !field.is_empty()));
+    let is_label = |label: &&str| {
+        let term = normalize_term(label);
+        VOCABULARY.title_labels.contains(&term) || VOCABULARY.deadline_labels.contains(&term)
+    };
+    let cells = title.iter_fields().enumerate().filter(|(_, cell)| !cell.is_empty());
+    let words = cells.flat_map(|(index, cell)| [previous.get_field(index), cell]);
+    (labels.len() > 1 && labels.iter().all(is_label) && title.source.len() <= MAX_TITLE_BYTES)
+        .then(|| Vec::from_iter(words).join(" "))
+}
+
+/// Returns the texts of the `records` that `profile` does not ignore, and that have another member's name,
+/// a blocking phrase, a date that may be in the future, or the label of a payment date without a readable date.
 pub fn list_unclear_titles(
-    titles: &[String],
+    records: &[Record],
     profile: &Profile,
     validator: &Validator,
     parser: &DateParser,
     now: &ZonedDateTime,
 ) -> Vec<String> {
+    let titles = Vec::from_iter(records.iter().map(format_title));
     let has_date = |title: &String| {
         let words = split_words(title);
         (0..words.len()).any(|index| !parse_leading_date(&words[index..], parser).is_empty())
@@ -41,11 +56,14 @@ pub fn list_unclear_titles(
             VOCABULARY.deadline_labels.contains(&term)
                 || has_payment_date_label(&list_terms(label)) && !label.contains(char::is_numeric)
         });
-        let title = &label.map_or(title.clone(), |label| format!("{label} {title}"));
+        let title = &(records[..index].last())
+            .and_then(|previous| apply_label_row(previous, &records[index]))
+            .unwrap_or_else(|| label.map_or(title.clone(), |label| format!("{label} {title}")));
         let (words, terms) = (split_words(title), list_terms(title));
         let mut members = words.iter().filter_map(|word| validator.find_member(trim_word(word)));
         members.any(|name| name != validator.payer)
             || VOCABULARY.has_blocking_phrase(&terms)
+            || VOCABULARY.has_prohibition(&terms)
             || has_unread_date(title, parser, now.date())
             || has_future_date(&words, parser, now)
             || has_payment_date_label(&terms) && !titles[index..].iter().take(2).any(has_date)
@@ -73,6 +91,7 @@ pub fn is_unclear_note(note: &str, parser: &DateParser, now: &ZonedDateTime) -> 
             && parse_leading_date(&[word], parser).iter().any(|date| date.time.date() > now.date())
     };
     VOCABULARY.has_blocking_phrase(&list_terms(note))
+        || VOCABULARY.forbids_payment(note)
         || words.iter().any(is_future_date) && has_future_date(&words, parser, now)
 }
 
@@ -154,17 +173,31 @@ fn has_future_date(words: &[&str], parser: &DateParser, now: &ZonedDateTime) -> 
             && !is_own_date()
             && !label_suffixes.any(|term| VOCABULARY.deadline_labels.contains(&term))
             && !ends_with_period_start(&words[..index], parser)
+            && !days.iter().all(|&end| follows_past_day(&words[..index], end, now.date()))
     })
 }
 
-/// Returns whether `words` end like `1.1.2027 -` or `1.1. to`.
+/// Returns whether `words` end like `1.1.2027 -`, `1.1. to` or `8 January -`.
 fn ends_with_period_start(words: &[&str], parser: &DateParser) -> bool {
     let [earlier @ .., separator] = words else { return false };
     is_range_separator(separator)
         && (1..=earlier.len().min(MAX_PHRASE_WORD_COUNT)).any(|word_count| {
             let start = earlier[earlier.len() - word_count..].join(" ");
-            let with_year = start.ends_with('.').then(|| format!("{start}2000"));
+            let with_year = match start.ends_with('.') {
+                true => Some(format!("{start}2000")),
+                false => start.ends_with(char::is_alphabetic).then(|| format!("{start} 2000")),
+            };
             let mut texts = [trim_word(&start)].into_iter().chain(with_year.as_deref());
             texts.any(|text| !parser.list_interpretations(text).is_empty())
         })
+}
+
+/// Returns whether `words` end like `Payments 1 -`, with a day of the month of `end` that is not after `today`.
+/// In `Run 1 - 28 January`, the number is that of the run.
+pub fn follows_past_day(words: &[&str], end: Date, today: Date) -> bool {
+    let [.., label, day, separator] = words else { return false };
+    let start = trim_word(day).parse().ok().and_then(|day| end.with().day(day).build().ok());
+    is_range_separator(separator)
+        && VOCABULARY.period_labels.contains(&normalize_term(label))
+        && start.is_some_and(|start| start <= today)
 }

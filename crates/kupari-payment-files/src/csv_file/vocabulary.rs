@@ -12,6 +12,10 @@ use crate::profile::Field;
 
 /// Bounds the work per name or value. No longer text is in the vocabulary.
 pub const MAX_TERM_BYTES: usize = 64;
+/// The length of `not to be paid`.
+const MAX_PROHIBITION_WORD_COUNT: usize = 4;
+const CLAUSE_SEPARATORS: [char; 14] =
+    [',', ';', ':', '.', '(', ')', '[', ']', '!', '*', '/', '|', '–', '\n'];
 
 pub static VOCABULARY: LazyLock<Vocabulary> = LazyLock::new(|| {
     toml::from_str(include_str!("vocabulary.toml")).expect("vocabulary.toml is valid")
@@ -71,6 +75,13 @@ pub struct Vocabulary {
     pub amount_parts: Terms,
     pub payable_values: Terms,
     pub blocking_values: Terms,
+    prohibitions: Terms,
+    remittance_values: Terms,
+    document_parts: Terms,
+    attribute_parts: Terms,
+    pub description_parts: Terms,
+    pub title_labels: Terms,
+    pub period_labels: Terms,
     pub date_names: Terms,
     pub payer_names: Terms,
     pub sender_names: Terms,
@@ -112,12 +123,61 @@ impl Vocabulary {
             .or_else(|| Some(*subjects.find(|(_, terms)| is_match(terms))?.0))
     }
 
-    /// Returns whether `terms` have a word for an invoice and a number, as `Freight, invoice 4711` does.
-    pub fn mentions_invoice(&self, terms: &[String]) -> bool {
-        let is_label = |term: &String| {
-            self.text_subjects[&Field::Invoice].contains(term.trim_end_matches(char::is_numeric))
+    fn is_invoice_label(&self, term: &str) -> bool {
+        self.text_subjects[&Field::Invoice].contains(term.trim_end_matches(char::is_numeric))
+    }
+
+    /// Returns the digits of the first number after a word for an invoice, as in `Freight, invoice 4711`.
+    pub fn find_invoice_number<'a>(&self, terms: &'a [String]) -> Option<&'a str> {
+        let mut terms = terms.iter().skip_while(|term| !self.is_invoice_label(term));
+        let term = terms.find(|term| term.contains(char::is_numeric))?;
+        Some(term.trim_matches(|character: char| !character.is_numeric()))
+    }
+
+    /// Returns whether the column named `term` may have the numbers of invoices.
+    pub fn is_document_name(&self, term: &str) -> bool {
+        let has_part = |parts: &&Terms| parts.has_substring_of(term);
+        [&self.document_parts, &self.text_subjects[&Field::Invoice]].iter().any(has_part)
+            && ![&self.attribute_parts, &self.date_names, &self.time_parts, &self.amount_parts]
+                .iter()
+                .any(has_part)
+    }
+
+    /// Returns whether `text` has a prohibition such as `on hold`, or a clause that is only a blocking
+    /// value, as in `Invoice 88 (disputed)`. `Cancelled trip fee` has neither.
+    pub fn forbids_payment(&self, text: &str) -> bool {
+        if !text.contains(char::is_alphabetic) {
+            return false;
+        }
+        let is_blocking = |clause: &str| {
+            let mut terms = list_terms(clause);
+            let has_prohibition = self.has_prohibition(&terms);
+            terms.retain(|term| !term.contains(char::is_numeric) && !self.is_invoice_label(term));
+            has_prohibition || self.is_blocking_clause(&terms.concat())
         };
-        terms.iter().skip_while(|term| !is_label(term)).any(|term| term.contains(char::is_numeric))
+        // As in `HOLD damaged goods`.
+        let is_emphasized = |word: &str| {
+            word.chars().all(char::is_uppercase)
+                && text.contains(char::is_lowercase)
+                && self.is_blocking_clause(&normalize_term(word))
+        };
+        text.split(CLAUSE_SEPARATORS).flat_map(|part| part.split(" - ")).any(is_blocking)
+            || text.split_whitespace().any(is_emphasized)
+    }
+
+    pub fn has_prohibition(&self, terms: &[String]) -> bool {
+        let mut phrase = String::new();
+        (0..terms.len()).any(|start| {
+            phrase.clear();
+            terms[start..].iter().take(MAX_PROHIBITION_WORD_COUNT).any(|term| {
+                phrase += term;
+                self.prohibitions.contains(&phrase)
+            })
+        })
+    }
+
+    fn is_blocking_clause(&self, term: &str) -> bool {
+        self.blocking_values.contains(term) && !self.remittance_values.contains(term)
     }
 
     /// Returns whether `terms` end with a label such as `printed on`.

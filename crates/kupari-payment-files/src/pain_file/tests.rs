@@ -117,6 +117,7 @@ fn invalid_element_is_reported_with_its_line() {
         ),
         ("<Dbtr><Nm>Oulu Freight", "<Dbtr><Nm><Value>member-2</Value>", "line 8: Nm has elements"),
         (">TRF<", ">CHK<", "line 8: PmtMtd is \"CHK\""),
+        ("</PmtId>", "</PmtId><ChqInstr/>", "line 15: ChqInstr asks for a cheque"),
     ] {
         let errors = validate_text(&FILE.replacen(from, to, 1)).unwrap().errors;
         assert!(errors.len() == 1 && errors[0].starts_with(expected), "{to}: {errors:?}");

@@ -25,8 +25,8 @@ use super::messages::RowMessages;
 /// The options of `kupari pay --file` about likely duplicates.
 #[derive(clap::Args)]
 pub struct DuplicateArgs {
-    /// With --yes, pay the row with this id although it seems to repeat a payment. Repeat the option
-    /// for several rows.
+    /// With --yes, pay the row with this id although it seems to repeat a payment, or has a text
+    /// such as "On hold". Repeat the option for several rows.
     #[arg(long, value_name = "ID", requires = "file", conflicts_with = "payee")]
     allow_duplicate: Vec<String>,
     /// As --allow-duplicate, for the id on each line of this file.
@@ -220,15 +220,13 @@ impl Overrides {
 }
 
 impl DuplicateArgs {
-    /// Fails unless the options allow each of `duplicates`.
-    pub fn check_overrides(&self, rows: &[Row], duplicates: &RowMessages) -> Result<Overrides> {
-        if self.allow_duplicates {
-            eprintln!(
-                "warning: --allow-duplicates is deprecated, because it allows every row; name each \
-                 row with --allow-duplicate ID, or pass --stable-ids for recurring payments"
-            );
-            return Ok(Overrides { allows_all: true, ..Overrides::default() });
-        }
+    /// Fails unless the options allow each of `duplicates`, and name each of `blocked_rows`.
+    pub fn check_overrides(
+        &self,
+        rows: &[Row],
+        duplicates: &RowMessages,
+        blocked_rows: &[&Row],
+    ) -> Result<Overrides> {
         let listed_ids = (self.allow_duplicates_from.as_deref())
             .map(|path| read_text(path).with_context(|| format!("cannot read {}", path.display())))
             .transpose()?
@@ -236,6 +234,20 @@ impl DuplicateArgs {
         let ids = self.allow_duplicate.iter().map(String::as_str).chain(listed_ids.lines());
         let normalized_ids = ids.map(|id| normalize_text(id.trim()).into_owned()).collect();
         let overrides = Overrides { allows_all: false, normalized_ids };
+        if let Some(row) = blocked_rows.iter().find(|row| !overrides.allows_row(row)) {
+            bail!(
+                "line {} has a text that may forbid its payment; nothing was submitted. Delete the \
+                 row or that text, or pay it anyway with --allow-duplicate {:?}",
+                row.line,
+                row.id()
+            );
+        } else if self.allow_duplicates {
+            eprintln!(
+                "warning: --allow-duplicates is deprecated, because it allows every row; name each \
+                 row with --allow-duplicate ID, or pass --stable-ids for recurring payments"
+            );
+            return Ok(Overrides { allows_all: true, ..overrides });
+        }
         let mut refused_rows = (duplicates.iter_indexes().map(|index| &rows[index]))
             .filter(|row| !overrides.allows_row(row));
         let Some(row @ Row { line, .. }) = refused_rows.next() else { return Ok(overrides) };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use jiff::tz::TimeZone;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
 use kupari_node::reports::{INVOICE_LIST_KEY, list_invoices};
@@ -13,17 +14,21 @@ use serde::Serialize;
 use super::Row;
 use super::checks::RowCheck;
 
+/// From this UTC offset on, the start of a day is also that of its neighbour in another zone.
+const MAX_ZONE_OFFSET_S: i64 = 11 * 60 * 60;
+
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
 /// the file said, and version 7 did not schedule a CSV row for its payment date.
 /// Restores those options in the rows that they submitted, so that they repeat without a
 /// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
 /// Also removes [`REQUESTED_TIME_KEY`] and [`INVOICE_LIST_KEY`] from the rows that an earlier version
-/// submitted without them. Returns whether `payment` has changed.
+/// submitted without them, and keeps the time of a date that was submitted in another `zone`. Returns whether `payment` has changed.
 pub fn restore_submitted_options(
     payment: &mut NewPayment,
     check: &PaymentCheck,
     template: &NewPayment,
     is_xml: bool,
+    zone: &TimeZone,
 ) -> bool {
     let mut has_changed = false;
     let Some(existing @ ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
@@ -31,6 +36,12 @@ pub fn restore_submitted_options(
         return false;
     };
     has_changed |= is_xml && check.error.is_some() && restore_remittance(payment, existing);
+    if let Some((own, submitted)) = payment.process_after.zip(private.process_after)
+        && own != submitted
+        && is_same_day_in_another_zone(own, submitted, zone)
+    {
+        (payment.process_after, has_changed) = (Some(submitted), true);
+    }
     let options =
         (if is_xml { template.priority } else { payment.priority }, template.process_after);
     if (private.priority, private.process_after) == options
@@ -48,6 +59,13 @@ pub fn restore_submitted_options(
         }
     }
     has_changed
+}
+
+/// Returns whether `own` is the start of a day in `zone`, and `other` is that of the same day in some zone.
+fn is_same_day_in_another_zone(own: Timestamp, other: Timestamp, zone: &TimeZone) -> bool {
+    let time = zone.to_datetime(own);
+    let offset_s = time.duration_since(TimeZone::UTC.to_datetime(other)).as_secs();
+    time == time.start_of_day() && offset_s % (15 * 60) == 0 && offset_s.abs() < MAX_ZONE_OFFSET_S
 }
 
 /// Version 7 divided a pain.001 transaction's texts differently between the reference and the memo, and
@@ -90,6 +108,13 @@ pub struct Preview {
     scheduled_count: usize,
     /// The new rows that seem to pay an invoice again.
     duplicate_count: usize,
+    /// The new rows with a text such as `On hold`.
+    #[serde(skip_serializing_if = "is_zero")]
+    blocked_count: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 impl Preview {
@@ -99,6 +124,7 @@ impl Preview {
         rows: &[Row],
         checks: &[RowCheck],
         duplicate_count: usize,
+        blocked_count: usize,
     ) -> Self {
         let is_new = |check: &RowCheck| check.existing.is_none() && !check.has_error;
         let new_rows =
@@ -114,6 +140,7 @@ impl Preview {
             new_minor: new_rows().map(get_amount).sum(),
             scheduled_count: new_rows().filter(|row| row.process_after > now).count(),
             duplicate_count,
+            blocked_count,
         }
     }
 }
@@ -138,6 +165,13 @@ impl fmt::Display for Preview {
         }
         if self.duplicate_count > 0 {
             write!(formatter, "; {} may pay an invoice twice", self.duplicate_count)?;
+        }
+        if self.blocked_count > 0 {
+            write!(
+                formatter,
+                "; {} have a text that may forbid their payment",
+                self.blocked_count
+            )?;
         }
         Ok(())
     }

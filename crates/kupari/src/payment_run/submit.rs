@@ -104,13 +104,6 @@ pub fn compute_chunk_row_count<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u
     (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT)
 }
 
-/// Sorts the `indexes` of `rows` by descending priority, because each request takes its funds before the next
-/// is sent. Within a request the member applies the priorities, so those rows keep their order.
-fn sort_by_priority(indexes: &mut [usize], rows: &[Row], chunk_row_count: usize) {
-    indexes.sort_by_key(|&index| get_priority_rank(&rows[index]));
-    indexes.chunks_mut(chunk_row_count).for_each(<[usize]>::sort_unstable);
-}
-
 fn get_priority_rank(row: &Row) -> u8 {
     match row.priority {
         Priority::High => 0,
@@ -142,7 +135,8 @@ pub async fn submit_rows(
     let mut chunk_row_count = rows.len().max(1);
     if !is_atomic {
         chunk_row_count = compute_chunk_row_count(unfinished.iter().map(|&index| &rows[index]));
-        sort_by_priority(&mut unfinished, rows, chunk_row_count);
+        // Each request takes its funds before the next is sent, and each row its part of a daily limit.
+        unfinished.sort_by_key(|&index| get_priority_rank(&rows[index]));
     }
     loop {
         // A row may have finished since its last response, so one more pass follows the timeout.

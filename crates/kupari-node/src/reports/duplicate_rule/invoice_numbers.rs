@@ -4,13 +4,17 @@
 use std::borrow::Cow;
 
 use borsh::BorshSerialize;
+use kupari_client::months::list_months;
 use kupari_types::text::simplify_text;
 
 use super::invoice_parser::{Group, Item, Label, is_year, parse_groups, split_series};
+use super::invoice_sequences::{find_successor, iter_inner_numbers, list_sequence};
 use crate::reports::invoice_list::mask_digits;
 
 /// A number with fewer digits equals an invoice too often by chance.
 const MIN_UNLABELLED_DIGIT_COUNT: usize = 4;
+/// Bounds the fingerprints of the ranges in one list.
+const MAX_INNER_NUMBER_COUNT: usize = 50;
 
 /// How likely a text is an invoice number of its payment. One text can have several of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -48,6 +52,9 @@ pub(super) struct Invoices<'a> {
     pub numbers: Vec<(Evidence, Cow<'a, str>)>,
     /// These also match other forms of their number, at an equal amount.
     pub single_invoices: Vec<&'a str>,
+    /// Identifiers that may be something else. At an equal amount they match any form of an invoice,
+    /// but not each other.
+    pub mentions: Vec<&'a str>,
 }
 
 impl<'a> Invoices<'a> {
@@ -75,17 +82,67 @@ impl<'a> Invoices<'a> {
         self.add_unprefixed(Evidence::Possible, text);
     }
 
+    /// Adds an invoice that a list implies.
+    fn add_implied(&mut self, text: String, is_certain: bool) {
+        let (series, number) = split_series(&text);
+        if !series.is_empty() {
+            self.add_number(Evidence::Possible, number.to_owned());
+            self.add_number(Evidence::Fragment, number.to_owned());
+        }
+        let evidence_list = match is_certain {
+            true => &[Evidence::Certain, Evidence::Quoted, Evidence::Fragment][..],
+            false => &[Evidence::Possible, Evidence::Fragment],
+        };
+        evidence_list.iter().for_each(|&evidence| self.add_number(evidence, text.clone()));
+    }
+
     fn add_list(&mut self, group: &Group<'a>) {
-        group.items.iter().for_each(|item| self.add_listed(item.text));
-        for number in group.iter_range_numbers() {
-            self.add_number(Evidence::Certain, number.clone());
-            self.add_number(Evidence::Quoted, number);
+        let (mut series, mut previous, mut inner_count) = ("", String::new(), 0);
+        for item in &group.items {
+            self.add_sequence(item, group, true);
+            let (own_series, number) = split_series(item.text);
+            series = if own_series.is_empty() { series } else { own_series };
+            let Some(next) = find_successor(&previous, number, group.label) else {
+                self.add_listed(item.text);
+                previous = number.to_owned();
+                continue;
+            };
+            let inner_numbers = iter_inner_numbers(&previous, next).filter(|_| item.is_range_end);
+            for number in inner_numbers.take(MAX_INNER_NUMBER_COUNT - inner_count) {
+                self.add_implied(format!("{series}{number}"), group.label == Label::Plural);
+                inner_count += 1;
+            }
+            if number.len() < previous.len() {
+                self.add_implied(format!("{series}{next}"), true);
+                self.add_possible(item.text);
+            } else {
+                self.add_listed(item.text);
+            }
+            previous = next.to_string();
+        }
+    }
+
+    /// Adds the invoices that the one word of `item` may list. None is certain unless `may_be_certain`.
+    fn add_sequence(&mut self, item: &Item<'a>, group: &Group<'a>, may_be_certain: bool) {
+        let label = if group.has_label() { group.label.max(Label::Singular) } else { group.label };
+        for item in list_sequence(item.text, label).into_iter().take(MAX_INNER_NUMBER_COUNT + 2) {
+            self.add_implied(item.text, item.is_explicit && may_be_certain);
         }
     }
 
     fn add_possible(&mut self, text: &'a str) {
         self.add_number(Evidence::Possible, text);
         self.add_number(Evidence::Fragment, text);
+    }
+
+    /// Adds the long numbers that are only a part of `text`, as in `4711-Oulu` or `2027/4711`.
+    fn add_parts(&mut self, text: &'a str) {
+        let number = split_series(text).1;
+        let is_long = |part: &&str| {
+            part.trim_start_matches('0').len() >= MIN_UNLABELLED_DIGIT_COUNT && !is_year(part)
+        };
+        let parts = number.split(|character: char| !character.is_ascii_digit());
+        self.mentions.extend(parts.filter(|part| part.len() < number.len()).filter(is_long));
     }
 
     fn add_single(&mut self, item: &Item<'a>, label: Label) {
@@ -103,16 +160,27 @@ impl<'a> Invoices<'a> {
         self.add_certain(invoice);
         let groups = parse_groups(invoice, true);
         let is_labelled_list = groups.len() > 1 && groups.iter().all(Group::has_label);
+        // `K-100 January` and `K-100 February` are two invoices, like `K-100 week 3` and `K-100 week 4`.
+        let has_month = || invoice.split_whitespace().any(|word| !list_months(word).is_empty());
         for (index, group) in groups.iter().enumerate() {
+            if let [item] = &group.items[..] {
+                self.add_sequence(item, group, true);
+                self.add_parts(item.text);
+            }
             match &group.items[..] {
                 [item] if item.text == invoice && item.head == invoice => {}
-                // `K-100 week 3` and `K-100 week 4` are two invoices.
-                [item] if groups.len() == 1 && !group.has_unknown_word && !item.is_year() => {
+                [item]
+                    if groups.len() == 1
+                        && !item.is_year()
+                        && (!group.has_unknown_word || group.has_label() && !has_month()) =>
+                {
                     self.add_single(item, group.label)
                 }
                 [item] if is_labelled_list && !item.is_year() => self.add_listed(item.text),
                 [item] if is_distinctive(item.head) || index == 0 && group.has_label() => {
-                    self.add_possible(item.text)
+                    self.add_possible(item.text);
+                    self.add_unprefixed(Evidence::Fragment, item.text);
+                    self.mentions.push(item.text);
                 }
                 [_] => {}
                 _ => self.add_list(group),
@@ -134,8 +202,16 @@ impl<'a> Invoices<'a> {
                 let resembles_invoice = groups.iter().any(|other| {
                     other.has_label() && mask_digits(other.items[0].text) == mask_digits(item.text)
                 });
+                if is_labelled && !is_doubtful || is_whole_text && is_sole_identifier {
+                    self.add_sequence(item, group, invoice.is_empty());
+                }
+                if invoice.is_empty() && !is_labelled && is_distinctive(item.head) {
+                    self.mentions.push(item.text);
+                    self.add_parts(item.text);
+                }
                 if is_labelled && invoice.is_empty() && !is_doubtful {
                     self.add_single(item, group.label);
+                    self.add_parts(item.text);
                 } else if !is_doubtful
                     && (is_labelled || resembles_invoice && is_distinctive(item.text))
                 {

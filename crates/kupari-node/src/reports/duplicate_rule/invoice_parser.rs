@@ -5,13 +5,26 @@ use std::ops::Range;
 use kupari_types::text::fold_text;
 
 use super::invoice_numbers::strip_zero_fraction;
+use super::invoice_sequences::expand_abbreviation;
 use crate::reports::INVOICE_LABELS;
 
 /// Besides [`INVOICE_LABELS`]: abbreviations, and the stems of compounds such as `Rechnungsnr`.
-const OTHER_LABELS: [&str; 10] =
-    ["rechnungs", "rechn", "rech", "rg", "renr", "laskun", "fact", "fakt", "fatura", "arve"];
-const PLURAL_LABELS: [&str; 13] = [
+const OTHER_LABELS: [&str; 11] = [
+    "bill",
+    "rechnungs",
+    "rechn",
+    "rech",
+    "rg",
+    "renr",
+    "laskun",
+    "fact",
+    "fakt",
+    "fatura",
+    "arve",
+];
+const PLURAL_LABELS: [&str; 14] = [
     "invoices",
+    "bills",
     "invs",
     "rechnungen",
     "factures",
@@ -30,7 +43,8 @@ const NUMBER_WORDS: [&str; 13] = [
     "n", "no", "nos", "nr", "nrs", "nro", "num", "number", "numbers", "nummer", "numero", "id",
     "ref",
 ];
-const CONJUNCTIONS: [&str; 9] = ["and", "und", "ja", "et", "och", "og", "en", "y", "plus"];
+const CONJUNCTIONS: [&str; 11] =
+    ["and", "und", "u.", "sowie", "ja", "et", "och", "og", "en", "y", "plus"];
 /// These do not make an invoice number another one.
 const ANNOTATIONS: [&str; 16] = [
     "copy",
@@ -55,10 +69,8 @@ const RANGE_WORDS: [&str; 6] = ["-", "–", "to", "bis", "through", "thru"];
 const NON_SERIES_WORDS: [&str; 12] =
     ["OF", "ON", "TO", "DU", "DE", "IN", "FOR", "PER", "VOM", "DUE", "EUR", "VAT"];
 const MAX_QUANTITY_DIGIT_COUNT: usize = 3;
-/// A wider range is read as its two ends.
-const MAX_RANGE_LENGTH: u64 = 50;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Label {
     Absent,
     Singular,
@@ -85,7 +97,7 @@ pub(super) struct Item<'a> {
     pub head: &'a str,
     pub precedes_word: bool,
     /// Whether it ends a range that the preceding item starts.
-    is_range_end: bool,
+    pub is_range_end: bool,
 }
 
 /// One item or a list, with its label.
@@ -113,18 +125,6 @@ impl Group<'_> {
     /// The series of `INV-88` is a label too.
     pub fn has_label(&self) -> bool {
         self.label != Label::Absent || fold_letters(split_series(self.items[0].text).0) == "inv"
-    }
-
-    /// Iterates over the invoices strictly within each range, as in `Invoices 88 to 91`.
-    pub fn iter_range_numbers(&self) -> impl Iterator<Item = String> {
-        let ranges = self.items.windows(2).filter(|pair| pair[1].is_range_end).filter_map(|pair| {
-            let ((series, first), last) =
-                (split_series(pair[0].text), split_series(pair[1].text).1);
-            let (first, last) = (first.parse::<u64>().ok()?, last.parse::<u64>().ok()?);
-            let length = last.checked_sub(first).filter(|&length| length <= MAX_RANGE_LENGTH)?;
-            Some((1..length).map(move |offset| format!("{series}{}", first + offset)))
-        });
-        ranges.flatten().take(MAX_RANGE_LENGTH as usize)
     }
 }
 
@@ -183,7 +183,7 @@ fn fold_letters(text: &str) -> String {
 }
 
 /// Returns whether `text` may be a day, a month and a year in any order.
-fn may_be_date(text: &str) -> bool {
+pub(super) fn may_be_date(text: &str) -> bool {
     let is_short = |part: &str| part.len() <= 2 && part.parse().is_ok_and(|it: u8| it <= 31);
     let parts = Vec::from_iter(text.split(['.', '/', '-']));
     matches!(parts[..], [first, second, third] if is_short(second)
@@ -197,7 +197,7 @@ fn strip_year(text: &str) -> &str {
 }
 
 /// Returns whether `text` is a number with two decimals, or has a unit's symbol.
-fn may_be_amount(text: &str) -> bool {
+pub(super) fn may_be_amount(text: &str) -> bool {
     let has_cents = text.rsplit_once(['.', ',']).is_some_and(|(_, cents)| cents.len() == 2);
     text.contains(['%', '€', '$', '£']) || has_cents && !has_letter(text)
 }
@@ -216,6 +216,11 @@ fn parse_label(letters: &str) -> Option<Label> {
         return Some(Label::Singular);
     }
     PLURAL_LABELS.iter().any(is_label).then_some(Label::Plural)
+}
+
+/// Returns whether `word` introduces several invoices, as `Invoices` does.
+pub fn is_plural_label(word: &str) -> bool {
+    parse_label(&fold_letters(word)) == Some(Label::Plural)
 }
 
 /// Returns whether two integers differ by at most a tenth, as invoices of one supplier usually do.
@@ -432,11 +437,15 @@ impl<'a> Parser<'a> {
         let is_range = RANGE_WORDS.contains(&word.text);
         let (mut item, end) =
             self.parse_item(index + usize::from(is_range || word.text == "/"), label)?;
-        item.is_range_end |= is_range && label == Label::Plural;
+        item.is_range_end |= is_range;
         let (left, right) = (previous.text, item.text);
         let is_separated = word.gap == Gap::Separator;
         let min_digit_count = if is_separated { 1 } else { label.get_min_digit_count() };
-        let is_item = if are_list_items(left, right, min_digit_count) {
+        let is_abbreviated = (is_separated || is_range)
+            && (label != Label::Absent || self.is_invoice_field)
+            && !item.may_be_quantity()
+            && expand_abbreviation(split_series(left).1, right, label).is_some();
+        let is_item = if are_list_items(left, right, min_digit_count) || is_abbreviated {
             true
         } else if may_be_date(right)
             || may_be_amount(right)
@@ -448,10 +457,10 @@ impl<'a> Parser<'a> {
             is_separated || have_same_format(left, right)
         } else {
             // `INV-6001, 6002` omits the second series.
-            let is_abbreviated = is_integer(right) && are_close(split_series(left).1, right);
-            is_separated
-                && (is_abbreviated
-                    || have_same_format(left, right)
+            let omits_series = is_integer(right) && are_close(split_series(left).1, right);
+            (is_separated || is_range) && omits_series
+                || is_separated
+                    && (have_same_format(left, right)
                         && !item.precedes_word
                         && (self.is_invoice_field || left.len() == right.len()))
         };

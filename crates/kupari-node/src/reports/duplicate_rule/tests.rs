@@ -236,6 +236,20 @@ fn list_list_forms() -> Vec<String> {
         "Invoices 5508,5509",
         "Invoices 998, 5509, 10001",
         "Invoices 5507-5511",
+        "Invoices 5507-11",
+        "Invoices 5507 - 11",
+        "Invoices 5507 to 11",
+        "Invoices 5507..5511",
+        "Invoices 5507–5511",
+        "Invoices 5507/09",
+        "Invoices 5508/9",
+        "Invoices 5507/08/09",
+        "Invoices 5507, 08, 09",
+        "Invoices 5498/09",
+        "Invoice 5508 & 09",
+        "Invoice 5508-5509",
+        "Rechnung 5508 u. 5509",
+        "Bills 5508, 5509",
         "Invoices no. 5508, no. 5509",
         "Invoices 5508 (1.00), 5509 (2.00)",
         "Invoices 5507 to 5511",
@@ -273,12 +287,54 @@ fn listed_invoice_matches_at_any_amount() {
     assert_eq!(find_wrong_verdicts(&pairs, true), [""; 0]);
 }
 
+/// Each word may also be one invoice number, so it matches only an invoice that is certain.
+#[test]
+fn word_that_may_be_a_list_matches_its_invoices_at_any_amount() {
+    let mut pairs = Vec::new();
+    for (texts, numbers) in [
+        (&["Inv 88/89", "Inv. 88-89", "Invoice 88 / 89", "INV-88/89", "88/89"][..], ["88", "89"]),
+        (&["Invoice 5088/90", "Inv 5088-90", "INV-5088/90", "5088/90"], ["5088", "5090"]),
+        (&["Invoices 5088/90", "Invoice 5087-5090", "INV-5087 to 5090"], ["5088", "5089"]),
+        (&["Invoice 27/28"], ["27", "28"]),
+    ] {
+        let others = numbers.map(|it| [format!("invoice={it}"), format!("memo=Invoice {it}")]);
+        let forms = list_forms(&["invoice", "reference", "memo"], texts);
+        pairs.extend(list_pairs(&forms, others.as_flattened(), ";amount=5"));
+    }
+    pairs.push(("reference=Inv 88/89".into(), "reference=Inv 89/90;amount=5".into()));
+    assert_eq!(find_wrong_verdicts(&pairs, true), [""; 0]);
+}
+
+#[test]
+fn invoice_beside_other_words_matches_its_number() {
+    let texts = [
+        "INV-4711 Oulu",
+        "Oulu INV-4711",
+        "4711 Oulu",
+        "RE-4711 Oulu",
+        "INV-4711-Oulu",
+        "4711/Oulu",
+        "INV-4711 week 3",
+        "INV-4711 January",
+        "Invoice 2027/4711",
+        "Invoice number is 4711",
+    ];
+    let forms = list_forms(&["invoice", "reference", "memo"], &texts);
+    let others = ["invoice=4711", "reference=4711", "memo=Invoice 4711"].map(str::to_owned);
+    let mut pairs = list_pairs(&forms, &others, "");
+    pairs.push(("invoice=INV-4711 Oulu".into(), "invoice=INV-4711 Pori;amount=5".into()));
+    assert_eq!(find_wrong_verdicts(&pairs, true), [""; 0]);
+}
+
 #[test]
 fn other_invoice_in_the_same_form_does_not_match() {
     let forms = [list_single_forms(), list_list_forms()].concat();
     let change_numbers = |form: &String| {
         form.replace("55", "77")
             .replace("5,5", "7,7")
+            .replace("54", "76")
+            .replace("08", "18")
+            .replace("09", "19")
             .replace("998", "997")
             .replace("10001", "10002")
     };
@@ -312,8 +368,13 @@ fn weekly_fee_does_not_match() {
     );
     let invoices = ["K-100 week *", "2027 00*", "2027/203*", "RE 2027 / *", "4711/000*", "100,10*"];
     forms.extend(list_forms(&["invoice"], &invoices));
+    let invoices =
+        ["4711/*", "4711-0*", "12/1*", "5*/26", "551*/26", "Invoice 2*/27", "Lane 4711-*"];
+    forms.extend(list_forms(&["invoice"], &invoices));
     forms.push("invoice=A-*;reference=Collective invoice 2027-01".to_owned());
-    let pairs = Vec::from_iter(forms.iter().map(|form| create_pair(form)));
+    let mut pairs = Vec::from_iter(forms.iter().map(|form| create_pair(form)));
+    pairs.push(("invoice=INV-100 January".into(), "invoice=INV-100 February".into()));
+    pairs.push(("invoice=4711/2".into(), "invoice=4712".into()));
     assert_eq!(find_wrong_verdicts(&pairs, false), [""; 0]);
 }
 
@@ -485,5 +546,5 @@ fn fingerprints_of_generated_payments_are_stable() {
         let fingerprints = Vec::from_iter(recorded.into_iter().chain(probed));
         digest = xxh3_64(format!("{digest}{fingerprints:?}").as_bytes());
     }
-    assert_eq!(digest, 0x6223571ccbebe6a7);
+    assert_eq!(digest, 0xe9c332f2d0fac748);
 }

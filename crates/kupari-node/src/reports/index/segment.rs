@@ -20,7 +20,7 @@ use crate::reports::catalog::{DISCARD_OFFSET, REOPEN_OFFSET};
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 11;
+const FORMAT_VERSION: u32 = 12;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;

@@ -129,7 +129,7 @@ async fn run_warns_of_each_invoice_that_an_earlier_payment_pays() {
     let cluster = Cluster::start(4).await;
     let header = "id;payee;amount;invoice;reference;process_after;expires_at\n";
     let earlier_rows = "a;member-1;1;L\u{c4}-7;;;9999-12-31T23:59:59Z\nb;member-1;2;;Yard rent\n\
-        INV-9;member-1;3\nc;member-1;4;later;;2999-01-01T00:00Z\nd;member-1;5;void;;2999-01-01T00:00Z\n";
+        INV-9;member-1;3\nc;member-1;4;later;;2999-01-01T00:00Z\nd;member-1;5;returned;;2999-01-01T00:00Z\n";
     let bytes = WINDOWS_1252.encode(&format!("{header}{earlier_rows}")).0.into_owned();
     let (is_success, output) = pay_file(&cluster, &bytes, "--yes").await;
     assert!(!is_success && output.contains("--encoding"), "{output}");
@@ -142,7 +142,7 @@ async fn run_warns_of_each_invoice_that_an_earlier_payment_pays() {
         ("member-1;2;;YARD RENT", Some("b")),
         ("member-1;3;inv9", Some("INV-9")),
         ("member-1;4;later", Some("c")),
-        ("member-1;5;void", None),
+        ("member-1;5;returned", None),
         ("member-2;1;L\u{c4}-7", None),
         ("member-1;9;;Yard rent", None),
     ] {
