@@ -41,5 +41,5 @@ The epoch is the boundary, because honest endorsers sign it. A header's block he
 - A payer that has left has usually stopped its nodes. Export its receipts with `--settled` before that. Fetching the paths when it starts closing would race with it: it may stop five blocks later, and by the estimates above a busy payer has 12 GB of digests a year, which each payee would need. That would pass a small test, and fail in use.
   The timestamp in the table above is the fix, for earlier payments too, because a payee has a whole closing window before the bond returns. It was [built later](receipt-timestamps.md).
 - An offline verifier knows only the unbonded keys in the receipt's own roster, or in a roster file. Without a recent file it must look for `ancestry_proven` itself.
-- A replaced node key does not count as unbonded here, because a roster does not say when its epochs expired.
+- A replaced node key did not count as unbonded, until [the roster said when its epochs expire](../bugs/membership/replaced-key-forges-receipts.md).
 - Headers of format 1 or 2 commit to no ancestors, and the ledger keeps no settled head of a light account.

@@ -215,5 +215,12 @@ impl Contract {
                 unbonded.into_iter().for_each(|it| roster.mark_unbonded(it))
             });
         }
+        let governance = &self.state.governance;
+        if governance.upgrade.is_version_9_active()
+            && let Some(count) =
+                governance.roster.find_new_expired_count(governance.first_bonded_epoch)
+        {
+            self.update_roster(|roster| roster.set_expired_change_count(count));
+        }
     }
 }

@@ -143,6 +143,9 @@ impl<F: Fn(FileName, Digest) -> Result<Vec<u8>>> SettlementReader<'_, F> {
             }
         }
         let Some(block) = found else { return Ok(None) };
+        if block.number > 1 && self.is_gap(block.number - 1)? {
+            first_sequence = 0;
+        }
         let Some((&name, &digest)) = find_cut(self.catalog, block.checkpoint_height) else {
             return Ok(None);
         };

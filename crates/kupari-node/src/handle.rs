@@ -155,6 +155,11 @@ impl NodeHandle {
         self.membership.get()
     }
 
+    /// Like [`Self::membership`], without the accounts that this node knows only from its log.
+    pub fn signed_membership(&self) -> &Arc<Membership> {
+        self.membership.get_signed()
+    }
+
     /// Returns the member that this node belongs to.
     pub fn member(&self) -> AccountId {
         self.member

@@ -181,14 +181,15 @@ impl Receipt {
         self.certified.header.payer
     }
 
-    /// Returns whether `roster` lists a signer of the certificate as unbonded. Such a key may complete the
+    /// Returns whether `roster` lists a key that has signed the certificate as unbonded. Such a key may complete the
     /// certificate of a header that was never saved, so only a timestamp or a path to a head of the ledger proves the receipt.
     pub fn has_unbonded_signer(&self, roster: &Roster) -> bool {
-        self.certified.certificate.signers.iter().any(|signer| roster.is_unbonded(signer))
+        let certificate = &self.certified.certificate;
+        certificate.signers.iter().any(|signer| roster.is_key_unbonded(signer, certificate.epoch))
     }
 
-    /// Returns whether the receipt has an unbonded signer, and its payer must have kept what a path needs. Before
-    /// format version 9 nobody did, so an earlier epoch's certificate has to suffice, as it did in version 8.
+    /// Returns whether the receipt has an unbonded signer, and can have a timestamp or a path. Before format
+    /// version 9 nobody kept those, so the certificate of an epoch that had retired by then has to suffice.
     pub fn needs_ancestor_path(&self, membership: &Membership) -> bool {
         let (roster, epoch) = (membership.roster(), self.certified.certificate.epoch);
         self.has_unbonded_signer(roster) && roster.is_version_9_epoch(&membership.config, epoch)

@@ -1,6 +1,6 @@
 """A receipt of format version 8 stays valid after a signer has left, although nobody has its ancestor path.
 
-A receipt of an epoch that started in version 9 still needs one.
+It has a timestamp instead, without which it is refused like a receipt of version 9.
 """
 
 from support.founded_network import *
@@ -58,14 +58,14 @@ def reproduce_bug():
         leaver.require_owner_command("leave", "--yes")
         require_value(wait_until(lambda: network.get_account(leaver)["bond_minor"] == "0", 90, 0.5), "the bond returns")
 
-        def is_refused_without_path():
+        def is_refused_without_path(sequence):
             proof_keys = ("settlement", "timestamp_proof")
-            receipt = {key: value for key, value in export_receipt(new_sequence).items() if key not in proof_keys}
+            receipt = {key: value for key, value in export_receipt(sequence).items() if key not in proof_keys}
             return "no ancestor path" in verify_receipt(receipt).stderr
 
-        if not wait_until(is_refused_without_path, 30, 0.5):
-            return "a receipt of version 9 with an unbonded signer verifies without its path"
         for sequence in (old_sequence, new_sequence):
+            if not wait_until(lambda sequence=sequence: is_refused_without_path(sequence), 30, 0.5):
+                return f"the receipt of payment {sequence} has an unbonded signer, and verifies without a proof"
             if (result := verify_receipt(export_receipt(sequence))).returncode:
                 return f"the receipt of payment {sequence} does not verify: {result.stderr.strip()}"
 

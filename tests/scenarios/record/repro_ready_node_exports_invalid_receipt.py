@@ -1,43 +1,48 @@
-# open:
-"""A ready node exports, with 200, a receipt that `kupari receipt verify` calls invalid.
+# fixed:
+# fixed: --version-8
+"""A node must not export, with 200, a receipt that `kupari receipt verify` calls invalid.
 
 A firm is admitted while the member cannot reach the ledger. Its leader learns of the firm from a peer, and logs the new
-account. A follower then has a list of members without the ledger's signature, and puts it into every receipt.
+account. With --version-8 the ledger runs that release, so a follower gets only this list without the ledger's signature.
 `--control` admits no firm.
 """
 
-import json
-import time
+from support.founded_network import *
 
-from record_cluster import Cluster, require_value, run_reproduction
+NEW_BINARY = os.path.abspath(os.environ["KUPARI_BINARY"])
 
 
-def reproduce_bug(is_control):
-    with Cluster([10**6] * 4, [3, 2, 2, 2, 2], ["--block-interval", "2s"]) as cluster:
-        nodes, body = cluster.members[0], {"id": "invoice-1", "payee": "member-0", "amount_minor": "500"}
-        payment = cluster.members[1][0].call_api("POST", "/v1/payments?wait=20s", body, 30)
-        require_value(payment.status == 201, "the payment is saved")
-        cluster.send_command("rules", {(node.name, "ledger"): "reset" for node in nodes})
-        if not is_control:
-            cluster.admit_joiner(4)
-        failures, export_count, receipt_file = [], 0, cluster.root_directory / "receipt.json"
-        for second in range(10):
-            time.sleep(1)
-            for node in nodes:
-                if (
-                    response := node.call_api("GET", f"/v1/receipts/member-1/{payment.body['sequence']}")
-                ).status == 200:
-                    receipt_file.write_text(json.dumps(response.body))
-                    result = cluster.run_command("receipt", "verify", receipt_file, "--genesis", cluster.genesis_file)
-                    export_count += 1
-                    if result.returncode:
-                        print(
-                            f"after {second + 1} s, node {node.name} (ready: {node.is_ready()}):", result.stderr.strip()
-                        )
-                        failures.append(result.stderr.strip().partition(" is invalid: ")[2])
-        require_value(export_count, "a node exports the receipt")
-        if failures:
-            return f"{len(failures)} of {export_count} exported receipts of a saved payment are invalid: {failures[0]}"
+def reproduce_bug():
+    network = Network((3, 1, 1, 1), closing_window="600s")
+    if "--version-8" in sys.argv:
+        network.binary = os.path.abspath(os.environ["KUPARI_MAIN_BINARY"])
+    with network:
+        firm, receipt_file = network[0], network.directory / "receipt.json"
+        sequence = network[1].require_payment("invoice-1", "m0", 500)["sequence"]
+        network.binary = NEW_BINARY
+        firm.stop()
+        for node in firm.nodes:
+            set_config_value(node.config_file, "ledger_url", f"http://{network.host}:6999")
+        firm.start()
+        firm.require_ready()
+        if not IS_CONTROL:
+            network.admit_firm("acme", [network[1], network[2], network[3]])
+            firm.require_payment("invoice-2", "acme", 1)
+        for node in firm.nodes:
+
+            def export_receipt(node=node):
+                status, body = node.call_api("GET", f"/v1/receipts/m1/{sequence}")
+                is_current = IS_CONTROL or "acme" in json.dumps(node.call_api("GET", "/v1/accounts")[1])
+                return status == 200 and is_current and body
+
+            wait_until(export_receipt, 30)
+            if not (receipt := wait_until(export_receipt, 10)):
+                return f"node {node.name} exports no receipt of a payment from before the admission"
+            receipt_file.write_text(json.dumps(receipt))
+            result = network.run_command("receipt", "verify", receipt_file, "--genesis", network.genesis_file)
+            if result.returncode:
+                return f"node {node.name} exports an invalid receipt: {result.stderr.strip()}"
+        return None
 
 
 run_reproduction(reproduce_bug)

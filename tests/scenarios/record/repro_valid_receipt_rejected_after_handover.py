@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A payee that has missed a change of the committee rejects a genuine receipt as invalid, with `retryable` false.
 
 The payee is cut off while another member replaces its node key. It is then paid, and imports the payer's receipt, which
@@ -50,6 +50,12 @@ def reproduce_bug(is_control):
         require_value(response.status, "the payee answers")
         if response.status >= 400 and not response.body["retryable"]:
             return f"a receipt that verifies offline gets {response.status} {response.body['code']}: {response.body['detail']}"
+        altered = payee_nodes[0].call_api("POST", "/v1/receipts", {**receipt, "amount_minor": "501"}, 30)
+        if altered.status != 400:
+            return f"an altered receipt gets {altered.status}"
+        cluster.send_command("rules", {})
+        if not wait_until(lambda: payee_nodes[0].call_api("POST", "/v1/receipts", receipt, 30).status == 202, 60):
+            return "the payee does not accept the receipt after it has reconnected"
 
 
 run_reproduction(reproduce_bug)

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """After `kupari ledger restore`, a valid receipt names another statement and time than both parties' statements.
 
 The restore uses a backup of the ledger that precedes the settlement. --control uses one that follows it.
@@ -57,6 +57,7 @@ def reproduce_bug():
 
         network.ledger.wipe()
         network.mirror.wipe()
+        network[0].require_payment("during-outage", "m1", 100)
         shutil.copytree(network.directory / "ledger-backup", network.ledger.data_directory)
         network.mirror.start()
         print_log(
@@ -71,6 +72,10 @@ def reproduce_bug():
         print_log("statement:", expected, "receipt:", proven)
         if proven not in (None, expected):
             return f"the payment settled in statement {expected}, but a valid receipt proves {proven}"
+        _, payment = network[0].nodes[0].get_payment("during-outage")
+        expected = (payment["statement"], payment["settled_at"])
+        if not wait_until(lambda: verify_settled_receipt(network, payment["sequence"]) == expected, 20, 0.5):
+            return f"no receipt proves the first settlement after the restore, {expected}"
         return None
 
 

@@ -45,7 +45,7 @@ pub struct ReceiptDocument {
     pub details: Option<RemittanceDetails>,
     /// The header, certificate and Merkle paths, in Base64. The other fields are derived from it.
     pub proof: String,
-    /// With `settled=true`, and whenever a signer of the certificate has got its bond back.
+    /// With `settled=true`, and whenever a signer of the certificate has got its bond back, or its replaced key has expired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub settlement: Option<ReceiptSettlement>,

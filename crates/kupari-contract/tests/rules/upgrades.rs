@@ -69,7 +69,7 @@ fn downgrade_of_a_member_or_the_ledger_restarts_the_wait() {
 }
 
 #[test]
-fn roster_names_the_first_epoch_that_starts_in_version_9() {
+fn roster_shows_which_epochs_retire_in_version_9() {
     let list_version_9_epochs = |fixture: &Fixture| {
         let roster: Roster = decode(&encode(&fixture.ledger.view().governance.roster)).unwrap();
         let config = &fixture.network.membership.config;
@@ -83,5 +83,20 @@ fn roster_names_the_first_epoch_that_starts_in_version_9() {
     assert_eq!(fixture.ledger.contract().get_active_version(), 9);
     assert_eq!(list_version_9_epochs(&fixture), []);
     fixture.run_handover(0..3);
-    assert_eq!(list_version_9_epochs(&fixture), [3, 4]);
+    assert_eq!(list_version_9_epochs(&fixture), [1, 2, 3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "the certificate alone proves the receipt")]
+fn key_of_an_epoch_that_retired_in_version_8_proves_no_receipt() {
+    let mut fixture = create_fixture(4);
+    fixture.execute_request(AccountId(3), OwnerAction::Leave);
+    fixture.run_handover(0..4);
+    fixture.produce_blocks(ACTIVATION_BLOCK_COUNT);
+    fixture.run_handover(0..3);
+    fixture.produce_blocks(CLOSING_WINDOW);
+    let roster = &fixture.ledger.view().governance.roster;
+    assert!(roster.is_key_unbonded(AccountId(3), 0));
+    let needs_proof = roster.is_version_9_epoch(&fixture.network.membership.config, 0);
+    assert!(needs_proof, "the certificate alone proves the receipt");
 }

@@ -59,6 +59,12 @@ pub(crate) fn check_receipt(
     committed: &mut Committed<'_>,
     receipt: &Receipt,
 ) -> io::Result<Result<(), RequestError>> {
+    if receipt.certified.certificate.epoch > verifier.membership().epoch()
+        || !step.membership.registry.is_payer(receipt.payer())
+    {
+        let reason = "a ledger block with the payer and the committee of this receipt";
+        return Ok(Err(RequestError::NotReady(reason.to_owned())));
+    }
     if let Err(reason) = verify_receipt(step, verifier, receipt) {
         return Ok(Err(RequestError::InvalidReceipt(reason)));
     }
@@ -101,7 +107,7 @@ fn verify_receipt(
     receipt: &Receipt,
 ) -> Result<(), String> {
     receipt.verify(verifier).map_err(|error| error.to_string())?;
-    if receipt.payee != step.member || !step.membership.registry.is_payer(receipt.payer()) {
+    if receipt.payee != step.member {
         Err("the payee is another member".to_owned())
     } else if is_omitted_by_seal(step.state(), receipt) {
         Err("the ledger has sealed the payer's chain without this payment".to_owned())

@@ -22,7 +22,7 @@ pub struct SettledHeadQuery {
 pub struct SettledHead {
     /// The block in which the cut matured.
     pub block: SettlementBlock,
-    /// The payer's first sequence number that was not in the previous settlement.
+    /// The payer's first sequence number that was not in the previous settlement, or 0 if a restore has lost that.
     pub first_sequence: u64,
     /// The head.
     pub header: Header,
@@ -33,6 +33,11 @@ impl LedgerStatement for SettledHead {
 }
 
 impl SettledHead {
+    /// Returns whether the previous settlement is lost, so that a payment may have settled before this one.
+    pub fn follows_gap(&self) -> bool {
+        self.first_sequence == 0
+    }
+
     /// Returns whether this is the first settlement with the payments of `header`, because that is the head or
     /// `path` leads from it to the head. Unlike [`Self::has_settled`], this relies on no member's key.
     pub fn proves_ancestry(&self, header: &Header, path: Option<&AncestorProof>) -> bool {

@@ -25,6 +25,12 @@ impl LatestMembership {
         &self.get_last_node().0.0
     }
 
+    /// Returns the latest membership whose roster [is the ledger's](super::Roster::is_from_ledger), or else the first.
+    pub fn get_signed(&self) -> &Arc<Membership> {
+        let nodes = std::iter::successors(Some(self), |node| node.0.1.get());
+        &nodes.filter(|node| node.0.0.roster().is_from_ledger()).last().unwrap_or(self).0.0
+    }
+
     /// Takes `membership`, if its roster has grown from the present one. Returns whether it did.
     pub fn update(&self, membership: &Arc<Membership>) -> bool {
         let (latest, next) = &*self.get_last_node().0;

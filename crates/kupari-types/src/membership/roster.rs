@@ -1,6 +1,7 @@
 //! Every change of the membership since genesis.
 
 use std::io::{self, Read, Write};
+use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,6 +18,8 @@ pub type Epoch = u32;
 const JOINT_FLAG: u8 = 1;
 /// `first_version_9_epoch` follows the byte.
 const VERSION_9_FLAG: u8 = 2;
+/// `expired_change_count` follows that.
+const EXPIRY_FLAG: u8 = 4;
 
 /// What a verifier of certificates needs besides the genesis file. It only grows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +36,8 @@ pub struct Roster {
     unbonded: MemberSet,
     /// In a network that was founded in an earlier format version, the first epoch that started in version 9.
     first_version_9_epoch: Option<Epoch>,
+    /// The number of `key_changes` before which every epoch has expired. It is 0 until format version 9 is active.
+    expired_change_count: u32,
     /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
     signature: Option<Signature>,
 }
@@ -46,12 +51,16 @@ impl BorshSerialize for Roster {
             key_changes,
             unbonded,
             first_version_9_epoch,
+            expired_change_count,
             signature,
         } = self;
+        let expired_change_count = Some(expired_change_count).filter(|&&count| count > 0);
         let flags = (u8::from(*is_joint) * JOINT_FLAG)
-            | (u8::from(first_version_9_epoch.is_some()) * VERSION_9_FLAG);
+            | (u8::from(first_version_9_epoch.is_some()) * VERSION_9_FLAG)
+            | (u8::from(expired_change_count.is_some()) * EXPIRY_FLAG);
         (committees, flags).serialize(writer)?;
         first_version_9_epoch.iter().try_for_each(|epoch| epoch.serialize(writer))?;
+        expired_change_count.iter().try_for_each(|count| count.serialize(writer))?;
         (admitted, key_changes, unbonded, signature).serialize(writer)
     }
 }
@@ -59,11 +68,15 @@ impl BorshSerialize for Roster {
 impl BorshDeserialize for Roster {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (committees, flags) = <(_, u8)>::deserialize_reader(reader)?;
-        if flags & !(JOINT_FLAG | VERSION_9_FLAG) != 0 {
+        if flags & !(JOINT_FLAG | VERSION_9_FLAG | EXPIRY_FLAG) != 0 {
             return Err(create_decode_error("a roster has invalid flags"));
         }
         let first_version_9_epoch =
             (flags & VERSION_9_FLAG != 0).then(|| Epoch::deserialize_reader(reader)).transpose()?;
+        let expired_change_count = (flags & EXPIRY_FLAG != 0)
+            .then(|| NonZeroU32::deserialize_reader(reader))
+            .transpose()?
+            .map_or(0, NonZeroU32::get);
         let (admitted, key_changes, unbonded, signature) =
             BorshDeserialize::deserialize_reader(reader)?;
         let is_joint = flags & JOINT_FLAG != 0;
@@ -74,9 +87,14 @@ impl BorshDeserialize for Roster {
             key_changes,
             unbonded,
             first_version_9_epoch,
+            expired_change_count,
             signature,
         })
     }
+}
+
+fn compute_first_live_epoch(latest_epoch: Epoch) -> Epoch {
+    (latest_epoch & !1).saturating_sub(1)
 }
 
 impl Roster {
@@ -93,7 +111,7 @@ impl Roster {
     /// Returns the first epoch that is not retired: the joint epoch of the latest finished handover.
     /// The accepted cut, a seal or a reserve covers every certificate of an earlier one.
     pub fn get_first_live_epoch(&self) -> Epoch {
-        (self.epoch() & !1).saturating_sub(1)
+        compute_first_live_epoch(self.epoch())
     }
 
     /// Starts the handover to `committee`.
@@ -159,10 +177,32 @@ impl Roster {
         self.unbonded.insert(account);
     }
 
-    /// Returns whether `epoch` started while format version 9 was active.
+    /// Returns whether no bond answers for the key with which `account` endorsed in `epoch`: the account's bond
+    /// has returned, or the key is frozen and its last epoch has expired.
+    pub fn is_key_unbonded(&self, account: AccountId, epoch: Epoch) -> bool {
+        let mut expired_changes = self.key_changes.iter().take(self.expired_change_count as usize);
+        self.is_unbonded(account)
+            || expired_changes.any(|change| change.account == account && epoch < change.epoch)
+    }
+
+    /// Returns the number of key changes before which every epoch has expired, if the roster has a lower one.
+    pub fn find_new_expired_count(&self, first_bonded_epoch: Epoch) -> Option<u32> {
+        let count = self.key_changes.partition_point(|it| it.epoch <= first_bonded_epoch) as u32;
+        (count > self.expired_change_count).then_some(count)
+    }
+
+    /// Takes the result of [`Self::find_new_expired_count`].
+    pub fn set_expired_change_count(&mut self, count: u32) {
+        self.expired_change_count = count;
+    }
+
+    /// Returns whether `epoch` was still live when format version 9 became active, so that the members have a
+    /// closing window in which to timestamp its certificates.
     pub fn is_version_9_epoch(&self, config: &NetworkConfig, epoch: Epoch) -> bool {
         config.genesis().get_first_active_version() >= 9
-            || self.first_version_9_epoch.is_some_and(|first_epoch| first_epoch <= epoch)
+            || self.first_version_9_epoch.is_some_and(|first_epoch| {
+                compute_first_live_epoch(first_epoch.saturating_sub(1)) <= epoch
+            })
     }
 
     /// Notes that the latest epoch has started while format version 9 was active.
@@ -178,6 +218,7 @@ impl Roster {
             && self.committees.starts_with(&earlier.committees)
             && self.admitted.starts_with(&earlier.admitted)
             && self.key_changes.starts_with(&earlier.key_changes)
+            && self.expired_change_count >= earlier.expired_change_count
             && earlier.unbonded.iter().all(|account| self.is_unbonded(account))
     }
 
@@ -191,6 +232,11 @@ impl Roster {
     /// Signs the roster with the ledger's key.
     pub fn sign(&mut self, config: &NetworkConfig, ledger_signer: &dyn Signer) {
         self.signature = Some(ledger_signer.sign(&self.compute_digest(config)));
+    }
+
+    /// Returns whether the roster is empty or has a signature, unlike the result of [`Self::with_admitted`].
+    pub fn is_from_ledger(&self) -> bool {
+        self.signature.is_some() || *self == Self::default()
     }
 
     /// Returns whether the ledger has signed the roster.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
-use kupari_client::api::{ReceiptDocument, ReceiptSettlement};
+use kupari_client::api::ReceiptDocument;
 use kupari_client::time::format_timestamp;
 use kupari_files::read_text;
 use kupari_types::CertificateVerifier;
@@ -46,7 +46,8 @@ enum Action {
         /// The network's genesis file.
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
-        /// Accept a receipt without an ancestor path or a timestamp, although one of its signers has got its bond back.
+        /// Accept a receipt without an ancestor path or a timestamp, although one of its signers has got its bond back or
+        /// replaced its key.
         #[arg(long)]
         trust_former_members: bool,
     },
@@ -91,12 +92,12 @@ pub async fn run(args: Args) -> Result<()> {
                 || document.settlement.as_ref().is_some_and(|it| it.ancestry_proven);
             ensure!(
                 has_ledger_proof || !needs_path || trust_former_members,
-                "{name} is not proven: a signer of its certificate has got its bond back, and it has \
-                 no ancestor path to a settled head and no timestamp. Export it again, or \
+                "{name} is not proven: a signer of its certificate has got its bond back or replaced \
+                 its key, and it has no ancestor path to a settled head and no timestamp. Export it again, or \
                  pass --trust-former-members"
             );
             if has_unbonded_signer && !has_ledger_proof {
-                eprintln!("note: {name} relies on the key of a member that has got its bond back");
+                eprintln!("note: {name} relies on a replaced key, or that of a former member");
             }
             ("valid", document)
         }
@@ -134,6 +135,7 @@ pub async fn run(args: Args) -> Result<()> {
             "details": details,
             "statement": settlement.as_ref().map(|settlement| settlement.statement),
             "ancestry_proven": settlement.as_ref().is_some_and(|it| it.ancestry_proven),
+            "follows_gap": settlement.as_ref().is_some_and(|it| it.follows_gap),
             "timestamp_proven": timestamp_proof.is_some(),
             "settled_at": settlement.map(|it| format_timestamp(it.settled_at).to_string()),
         });
@@ -150,9 +152,13 @@ pub async fn run(args: Args) -> Result<()> {
         for (name, text) in texts.filter(|(_, text)| !text.is_empty()) {
             println!("{name}: {text:?}");
         }
-        if let Some(ReceiptSettlement { settled_at, statement, ancestry_proven, .. }) = settlement {
-            println!("settled: {} in statement {statement}", format_timestamp(settled_at));
-            if ancestry_proven {
+        if let Some(settlement) = settlement {
+            let (time, number) = (format_timestamp(settlement.settled_at), settlement.statement);
+            match settlement.follows_gap {
+                true => println!("settled: by {time}, in statement {number} or an earlier one"),
+                false => println!("settled: {time} in statement {number}"),
+            }
+            if settlement.ancestry_proven {
                 println!("ancestry: proven by the ledger's signature alone");
             }
         }

@@ -24,6 +24,10 @@ pub struct ReceiptSettlement {
     /// relies on no member's key. Absent if the payer did not supply the path, and before format version 9.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ancestry_proven: bool,
+    /// Whether a restore of the ledger has lost the previous settlement. The payment has then settled in
+    /// `statement` or earlier. Absent otherwise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_gap: bool,
     /// The payer's head in that settlement with the ledger's signature, and any path to it, in Base64. The other fields are derived from it.
     pub proof: String,
 }
@@ -62,6 +66,7 @@ impl ReceiptSettlement {
             settled_at,
             ledger_height: head.block.height,
             ancestry_proven,
+            follows_gap: head.follows_gap(),
             proof: BASE64_STANDARD.encode(proof),
         })
     }
