@@ -43,6 +43,11 @@ pub struct Routes {
     pub addresses: Vec<Vec<Address>>,
     /// The nodes with which nothing is exchanged.
     pub deny_list: DenyList,
-    /// The members that are dialed only at public IP addresses, because they chose their own addresses.
+    /// The published addresses of this member's own nodes, if they differ from `addresses`. They are tried second.
+    pub published_siblings: Vec<Address>,
+    /// The members that chose their own addresses. They are dialed only at public IP addresses, and in the kind
+    /// of network that most of `founder_addresses` are in.
     pub public_members: kupari_types::MemberSet,
+    /// Some addresses of other founders in the address book.
+    pub founder_addresses: Vec<Address>,
 }

@@ -38,8 +38,8 @@ pub struct Config {
     pub lost_replicas: Vec<ReplicaId>,
     /// A JSON list of [`DenyRule`](kupari_files::DenyRule). Reloaded on SIGHUP.
     pub deny_file: Option<PathBuf>,
-    /// Whether to dial loopback and private IP addresses that other members have published. The default is
-    /// true only on a devnet.
+    /// Whether to dial loopback and private IP addresses that other members have published. By default, a node
+    /// does so on a devnet, and if the founders in its address book have such addresses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allow_private_addresses: Option<bool>,
     /// The number of threads for the HTTP API. `None` means one per core, up to eight.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kupari_client::LedgerClient;
-use kupari_files::{AddressBook, read_roster_file};
+use kupari_files::{Address, AddressBook, read_roster_file};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::{LatestMembership, Membership};
 use rand::seq::IteratorRandom;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::Config;
 use crate::ledger_link::ViewStore;
-use crate::transport::roster_query::query_roster;
+use crate::transport::roster_query::{query_roster, send_query};
 
 /// How long the ledger may take to answer, and then the nodes.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,6 +34,11 @@ pub fn load_latest_membership(config: &Config, known: &Arc<Membership>) -> Resul
         latest.update(&known.with_roster(&view.governance.roster));
     }
     Ok(latest.get().clone())
+}
+
+/// Returns whether a node of this network answers at `address`. The kernel accepts connections for a paused one too.
+pub async fn is_node_answering(membership: &Membership, address: &Address) -> bool {
+    timeout(SOURCE_TIMEOUT, send_query(membership, address)).await.is_ok_and(|it| it.is_some())
 }
 
 /// The sources of the roster outside this machine.

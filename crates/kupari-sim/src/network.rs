@@ -4,7 +4,6 @@ mod shaped;
 
 use std::collections::BTreeMap;
 
-use kupari_protocol::message::NodeMessage;
 use kupari_protocol::{Input, MAX_PEER_MESSAGE_BYTES, PeerMessage, SiblingMessage};
 use kupari_types::AccountId;
 use kupari_types::encoding::{decode, encode};
@@ -219,7 +218,7 @@ impl Simulation {
         message: PeerMessage,
         delay_ms: u64,
     ) {
-        if matches!(message, PeerMessage::Node(NodeMessage::Failover(_))) {
+        if message.is_for_all_nodes() {
             return self.send_to_all_nodes(sender, to, message, delay_ms);
         }
         let (from, process) = (self.hosts[sender].member, self.hosts[sender].process.as_ref());

@@ -8,6 +8,7 @@ mod governance;
 mod light;
 mod light_view;
 mod lineage;
+mod member_view;
 mod owner;
 mod settled_head;
 mod settlement;
@@ -40,6 +41,7 @@ pub use self::light::{
 };
 pub use self::light_view::{LightList, LightQuery, LightView, MAX_LOOKUP_COUNT};
 pub use self::lineage::{BlockId, Lineage};
+pub use self::member_view::SignedMemberView;
 pub use self::owner::{
     MAX_MOTION_COUNT, Motion, OwnerAction, OwnerRequest, OwnerStatus, SignedOwnerRequest,
 };

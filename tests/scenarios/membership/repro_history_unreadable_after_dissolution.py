@@ -1,7 +1,10 @@
+# fixed:
+# fixed: --pair
 """Statements and receipts stay available, and only a pair needs other members to serve reads after a restart (docs/limits.md).
 
 The other firms are gone for good, and the last one, which has three nodes, dissolves the network as the manual says.
 After its money and its bond have returned, its nodes restart with intact disks. With --control, they do not restart.
+With --pair it has two nodes, and the ledger is gone too.
 """
 
 from support.founded_network import *
@@ -17,7 +20,7 @@ PATHS = (
 
 
 def reproduce_bug():
-    with Network((3, 1, 1, 1), closing_window="6s", settlement_interval="1s") as network:
+    with Network((2 if "--pair" in sys.argv else 3, 1, 1, 1), closing_window="6s", settlement_interval="1s") as network:
         firm = network[0]
         firm.require_payment("invoice-1", "m1", 5)
 
@@ -33,6 +36,8 @@ def reproduce_bug():
         require_value(wait_until(lambda: network.get_account(firm)["bond_minor"] == "0", 60, 0.5), "the bond returns")
         if not IS_CONTROL:
             firm.stop()
+            if "--pair" in sys.argv:
+                network.ledger.stop()
             firm.start()
         if not wait_until(lambda: not list_failed_paths(), 30, 1):
             require_value(all(node.get_status() for node in firm.nodes), "the nodes run")

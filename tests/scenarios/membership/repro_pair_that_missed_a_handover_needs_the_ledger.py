@@ -1,5 +1,5 @@
-# open:
-# open: --replaced-key
+# fixed:
+# fixed: --replaced-key
 """A member that missed a handover "catches up from a peer while the ledger is down" (internals/handover.md, "Members that missed it").
 
 m3 has two nodes, and is stopped while m4 leaves. The ledger then fails, and both nodes start with intact disks.

@@ -36,7 +36,9 @@ def reproduce_bug():
             require_value(is_settled, "the payments settle")
             payee.stop()
             payer.require_owner_command("leave", "--yes")
-            require_value(wait_until(lambda: network.get_account(payer)["bond_minor"] == "0", 90, 0.5), "the bond returns")
+            require_value(
+                wait_until(lambda: network.get_account(payer)["bond_minor"] == "0", 90, 0.5), "the bond returns"
+            )
             payer.stop()
             payee.start()
         else:

@@ -1,7 +1,7 @@
-# open:
+# fixed:
 """Four founders use private addresses, as on a VPN. Three of them move their nodes as the runbook says, and lose their quorum.
 
---control sets allow_private_addresses on every node. The promise also holds if `set-addresses` warns of a private address.
+--control sets allow_private_addresses on every node.
 """
 
 from support import founded_network
@@ -22,8 +22,6 @@ def reproduce_bug():
                 node.wipe()
                 addresses[node.replica] = f"{network.host}:{7500 + 10 * index + node.replica}"
                 result = firm.run_command("member", "set-addresses", *addresses)
-                if "private" in result.stderr and not IS_CONTROL:
-                    return None
                 require_value(result.returncode == 0, f"set-addresses: {result.stderr}")
                 set_config_value(node.config_file, "peer_listen_address", addresses[node.replica])
                 node.start()

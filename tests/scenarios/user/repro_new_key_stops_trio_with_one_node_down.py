@@ -1,14 +1,17 @@
 # fixed:
 # fixed: --pair
+# fixed: --paused
 # open: --frozen
 # open: --pair --frozen
 """A trio with one node down must not stop paying because it replaces its node key. `rotate-keys` may refuse, and name the node.
 
 --pair uses two nodes, whose sole writer must continue with the new key. With --frozen the node fails after a freeze, so the
-command cannot refuse, and a pair has no sole writer. --control keeps all nodes running.
+command cannot refuse, and a pair has no sole writer. --paused stops its process instead of killing it.
+--control keeps all nodes running.
 """
 
 import shutil
+import signal
 import sys
 
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
@@ -22,7 +25,9 @@ def reproduce_bug():
         firm = network[0]
         firm.separate_owner_key()
         running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:-1]
-        if not IS_CONTROL and not IS_FROZEN:
+        if "--paused" in sys.argv:
+            firm.nodes[-1].process.send_signal(signal.SIGSTOP)
+        elif not IS_CONTROL and not IS_FROZEN:
             firm.nodes[-1].kill()
         firm.require_payment("before", "m1", 100)
 

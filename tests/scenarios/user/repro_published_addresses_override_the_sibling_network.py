@@ -1,5 +1,5 @@
-# open:
-# open: --founder
+# fixed:
+# fixed: --founder
 """A firm's own address book names the private addresses of its nodes, as docs/deployment.md permits.
 
 Its nodes cannot reach its public addresses, as behind a NAT without hairpinning. They still dial the other members.

@@ -91,7 +91,11 @@ async fn collect_status(api: &Api) -> Status {
         membership.committee.quorum_size(),
     );
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
-    let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
+    let mut warnings = list_warnings(
+        node.as_ref(),
+        member_status.as_ref(),
+        membership.config.genesis().parameters,
+    );
     if offline_payer_count > 0 {
         warnings.push(format!("the member abstains on {offline_payer_count} offline payers after a rollback; restore no other member until they are back or a handover has ended that, or they may find no quorum on their return"));
     }
@@ -146,7 +150,11 @@ fn compute_max_safe_outage_seconds(parameters: Parameters) -> u64 {
     block_count.saturating_mul(parameters.block_interval_ms) / 1_000
 }
 
-fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Vec<String> {
+fn list_warnings(
+    node: Option<&NodeStatus>,
+    member: Option<&MemberStatus>,
+    parameters: Parameters,
+) -> Vec<String> {
     let mut warnings = Vec::new();
     if node.is_some_and(|node| node.single_node) {
         warnings.push("the member runs on one node, so new writes are on one disk only".to_owned());
@@ -154,7 +162,14 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
     if let Some(node) = node.filter(|node| node.ledger_lag_blocks > MAX_LEDGER_LAG_BLOCKS) {
         warnings.push(match node.ledger_height {
             0 => "this node has no ledger block yet; check ledger_url".to_owned(),
-            _ => format!("the latest ledger block is {} intervals old", node.ledger_lag_blocks),
+            _ => {
+                let block_count = (parameters.closing_window_blocks / 2).saturating_sub(node.ledger_lag_blocks);
+                format!(
+                    "the latest ledger block is {} intervals old; without a later one, this member stops endorsing in {} s",
+                    node.ledger_lag_blocks,
+                    block_count.saturating_mul(parameters.block_interval_ms) / 1_000
+                )
+            }
         });
     }
     if let Some(seconds) = node.and_then(|node| node.upgrade_deadline_seconds_left) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use kupari_files::Address;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
@@ -24,6 +24,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The time limit for the TCP handshake of a first attempt to reach another member. It ends before the kernel repeats
 /// the SYN, because that would be a retry without a permit.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+
+/// How long a sibling's address may drop packets before its published one is dialed. It exceeds the longest backoff.
+const PUBLISHED_DIAL_DELAY: Duration = Duration::from_millis(300);
 
 /// A task that is cancelled when its handle is dropped.
 pub(super) type Task = AbortOnDropHandle<()>;
@@ -50,6 +53,57 @@ impl Connector {
         role: DialRole,
     ) -> Task {
         Task::new(tokio::spawn(self.clone().run_dialer(remote, address, start, role)))
+    }
+
+    /// Dials a sibling from `start` on, until one attempt succeeds. Its `address` in the address book may be on a
+    /// private network or be outdated, so the `published` one is dialed whenever that fails.
+    pub fn spawn_sibling_dialer(
+        &self,
+        remote: NodeId,
+        (address, published): (Address, Option<Address>),
+        start: Instant,
+    ) -> Task {
+        let (connector, failures) = (self.clone(), Arc::new(Notify::new()));
+        let dialer =
+            self.clone().run_dialer(remote, address, start, DialRole::Sibling(failures.clone()));
+        Task::new(tokio::spawn(async move {
+            let Some(published) = published else { return dialer.await };
+            sleep_until(start).await;
+            tokio::select! {
+                biased;
+                connection = connector.dial_after_failures(remote, &published, &failures) => {
+                    connector.deliver_connection(connection).await
+                }
+                () = dialer => {}
+            }
+        }))
+    }
+
+    async fn dial_after_failures(
+        &self,
+        remote: NodeId,
+        address: &Address,
+        failures: &Notify,
+    ) -> Connection {
+        let mut has_warned = false;
+        loop {
+            let has_failed = timeout(PUBLISHED_DIAL_DELAY, failures.notified()).await.is_ok();
+            if !has_failed && self.handshaker.lock_policy().is_dialing(remote) {
+                continue;
+            }
+            match Box::pin(self.handshaker.dial(remote, address, CONNECT_TIMEOUT)).await {
+                Ok(connection) => return connection,
+                Err(error) if is_connection_refused(&error) => {
+                    self.handshaker.lock_policy().stopped_siblings.insert(remote.replica);
+                }
+                Err(error)
+                    if is_misconfiguration(&error) && !std::mem::replace(&mut has_warned, true) =>
+                {
+                    warn!(replica = remote.replica, %address, %error, "cannot connect to a sibling");
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     async fn run_listener(self, listener: Arc<TcpListener>) {
@@ -90,10 +144,10 @@ impl Connector {
         mut role: DialRole,
     ) {
         let member = self.handshaker.membership.get().registry.get_name(remote.member);
-        let is_sibling = matches!(role, DialRole::Sibling);
+        let is_sibling = matches!(role, DialRole::Sibling(_));
         let mut backoff = self.handshaker.get_limits(remote).backoff;
         let mut connect_timeout = match role {
-            DialRole::Sibling | DialRole::Passive => CONNECT_TIMEOUT,
+            DialRole::Sibling(_) | DialRole::Passive => CONNECT_TIMEOUT,
             DialRole::Primary(_) | DialRole::Secondary { .. } => FIRST_CONNECT_TIMEOUT,
         };
         let (mut has_warned, mut permit) = (false, None);
@@ -127,6 +181,9 @@ impl Connector {
                 warn!(member, replica = remote.replica, %address, %error, "cannot connect");
             } else {
                 debug!(member, replica = remote.replica, %address, %error, "cannot connect");
+            }
+            if let DialRole::Sibling(failures) = &role {
+                failures.notify_waiters();
             }
             if matches!(role, DialRole::Passive) {
                 return;

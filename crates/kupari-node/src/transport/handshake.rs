@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use crate::runtime::routes::is_public_address;
 use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
 use kupari_types::Membership;
 use kupari_types::crypto::PublicKey;
@@ -20,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 use super::NodeId;
+use super::address_scope::{AddressScope, find_majority_scope};
 use super::admission::Admission;
 use super::dual_stack::race_attempts;
 use super::hello::{HandshakeError, Hello, Process, Refusal, Welcome};
@@ -75,8 +75,12 @@ pub(super) struct Policy {
     /// The siblings that have refused a TCP connection since the owner last asked.
     pub stopped_siblings: BTreeSet<ReplicaId>,
     pub deny_list: DenyList,
-    /// The members that are dialed only at public IP addresses.
+    /// As in [`Routes`](kupari_files::Routes).
     pub public_members: MemberSet,
+    /// As in [`Routes`](kupari_files::Routes).
+    pub founder_addresses: Vec<Address>,
+    /// The scope of most of `founder_addresses`, once that is known.
+    pub founder_scope: Option<AddressScope>,
     /// The nodes to which a handshake is in progress, and since when.
     dialed_nodes: HashMap<NodeId, Instant>,
     pub admission: Admission,
@@ -100,6 +104,8 @@ impl Policy {
             stopped_siblings,
             deny_list,
             public_members: MemberSet::default(),
+            founder_addresses: Vec::new(),
+            founder_scope: None,
             dialed_nodes,
             admission,
         }
@@ -113,6 +119,11 @@ impl Policy {
     /// A restored process may be a copy, whose links would keep its original out.
     pub fn admits_peers(&self) -> bool {
         self.is_active() || self.is_far_from_quorum && !self.is_restored
+    }
+
+    /// Returns whether a dial of `remote` has connected, and is in its handshake.
+    pub fn is_dialing(&self, remote: NodeId) -> bool {
+        self.dialed_nodes.contains_key(&remote)
     }
 
     pub fn get_process(&self) -> Process {
@@ -169,6 +180,33 @@ impl Handshaker {
         }
     }
 
+    /// Returns the IP addresses of `address` at which `remote` may be dialed.
+    async fn resolve_address(
+        &self,
+        remote: NodeId,
+        address: &Address,
+    ) -> io::Result<Vec<SocketAddr>> {
+        let mut resolved = kupari_client::resolve_address(address.as_str()).await?;
+        let get_scope = |address: &SocketAddr| AddressScope::from_address(address.ip());
+        let is_restricted = self.lock_policy().public_members.contains(remote.member);
+        if is_restricted && resolved.iter().any(|it| get_scope(it) != AddressScope::Public) {
+            let scopes = [Some(AddressScope::Public), self.find_founder_scope().await];
+            resolved.retain(|address| scopes.contains(&Some(get_scope(address))));
+        }
+        let error = "the published address is private, and allow_private_addresses is not set";
+        if resolved.is_empty() { Err(io::Error::other(error)) } else { Ok(resolved) }
+    }
+
+    async fn find_founder_scope(&self) -> Option<AddressScope> {
+        let addresses = match &*self.lock_policy() {
+            Policy { founder_scope: Some(scope), .. } => return Some(*scope),
+            policy => policy.founder_addresses.clone(),
+        };
+        let scope = find_majority_scope(&addresses).await;
+        self.lock_policy().founder_scope = scope;
+        scope
+    }
+
     /// Connects to the first IP address of `address` that answers.
     async fn connect_tcp(
         &self,
@@ -176,14 +214,7 @@ impl Handshaker {
         address: &Address,
         connect_timeout: Duration,
     ) -> Result<TcpStream, HandshakeError> {
-        let must_be_public = self.lock_policy().public_members.contains(remote.member);
-        let resolved =
-            kupari_client::resolve_address(address.as_str()).await.and_then(|mut resolved| {
-                resolved.retain(|address| !must_be_public || is_public_address(address.ip()));
-                let error =
-                    "the published address is private, and allow_private_addresses is not set";
-                if resolved.is_empty() { Err(io::Error::other(error)) } else { Ok(resolved) }
-            });
+        let resolved = self.resolve_address(remote, address).await;
         let attempts =
             (resolved.map_err(HandshakeError::Unresolved)?.into_iter()).map(|address| async move {
                 self.limit_time(connect_timeout, TcpStream::connect(address)).await.flatten()

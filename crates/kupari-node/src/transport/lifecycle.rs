@@ -36,6 +36,8 @@ impl Transport {
         self.next_link_id += 1;
         let link = if let Endpoint::Sibling(replica) = endpoint {
             info!(replica, "sibling connected");
+            let address = connection.stream.get_ref().0.get_ref().peer_addr();
+            self.sibling_addresses.extend(address.map(|it| (replica, it.ip().to_canonical())));
             let (mut link, driver) =
                 self.siblings.open_link(self.next_link_id, connection, process);
             self.sibling_drivers.push(Box::pin(driver));
@@ -213,11 +215,13 @@ impl Transport {
         let leader = self.leader_hints.find_leader(member);
         targets.sort_by_key(|(remote, _)| Some(remote.replica) != leader);
         let (refusal_sender, refusals) = watch::channel(());
-        let mut first_role = Some(match endpoint {
-            Endpoint::Peer(_) => DialRole::Primary(refusal_sender),
-            Endpoint::Sibling(_) => DialRole::Sibling,
-        });
+        let mut first_role = Some(DialRole::Primary(refusal_sender));
         let dialers = targets.into_iter().map(|(remote, address)| {
+            if let Endpoint::Sibling(replica) = endpoint {
+                let published = self.published_siblings.get(usize::from(replica));
+                let addresses = (address.clone(), published.filter(|it| *it != address).cloned());
+                return (remote, self.connector.spawn_sibling_dialer(remote, addresses, start));
+            }
             let role = first_role.take().unwrap_or_else(|| DialRole::Secondary {
                 refusals: refusals.clone(),
                 start: start + secondary_delay,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
 /// The longest time for which a retry holds its permit.
@@ -68,8 +68,8 @@ impl RetryBudget {
 
 /// How a dialer relates to the other dialers of its endpoint.
 pub(super) enum DialRole {
-    /// It dials a sibling, and is never paced.
-    Sibling,
+    /// It dials a sibling, is never paced, and reports each failure.
+    Sibling(Arc<Notify>),
     /// It makes one attempt, for a [passive link](super::passive_links).
     Passive,
     /// It dials the node that probably leads another member, and reports each refusal to the secondary dialers.
@@ -90,7 +90,7 @@ impl DialRole {
     /// Waits until a retry may start, and returns its permit if it needs one.
     pub async fn acquire_permit(&mut self, budget: &RetryBudget) -> Option<OwnedSemaphorePermit> {
         match self {
-            Self::Sibling | Self::Passive => None,
+            Self::Sibling(_) | Self::Passive => None,
             Self::Primary(_) => budget.acquire_primary_permit().await,
             Self::Secondary { refusals, .. } => tokio::select! {
                 biased;

@@ -29,12 +29,22 @@ impl Transport {
         let attempt_count =
             MIN_ATTEMPT_COUNT + 2 * recent_min_ms / ATTEMPT_INTERVAL.as_millis() as u64;
         let member = self.connector.handshaker.local.member;
-        let Some(address) = self.addresses[member.index()].get(usize::from(replica)).cloned()
-        else {
-            return;
-        };
+        let lists = [&self.addresses[member.index()], &self.published_siblings];
+        let names = lists.map(|list| list.get(usize::from(replica)).cloned());
+        let link_address = self.sibling_addresses.get(&replica).copied();
         self.probes.push(Box::pin(async move {
-            let addresses = kupari_client::resolve_address(address.as_str()).await.ok()?;
+            let mut addresses = Vec::new();
+            for name in names.iter().flatten() {
+                let resolved = kupari_client::resolve_address(name.as_str()).await;
+                addresses.extend(resolved.into_iter().flatten());
+            }
+            // Another machine may answer at the address that the link does not use.
+            let is_linked =
+                |address: &SocketAddr| Some(address.ip().to_canonical()) == link_address;
+            if names[1].is_some() && addresses.iter().any(is_linked) {
+                addresses.retain(is_linked);
+            }
+            addresses.first()?;
             (!is_answered(&addresses, attempt_count).await).then_some(replica)
         }));
     }

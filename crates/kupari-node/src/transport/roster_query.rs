@@ -32,15 +32,20 @@ fn create_query(membership: &Membership) -> Hello {
     }
 }
 
+/// Returns the connection, once a node of this network has refused the query.
+pub(crate) async fn send_query(known: &Membership, address: &Address) -> Option<TcpStream> {
+    let resolved = kupari_client::resolve_address(address.as_str()).await.ok()?;
+    let mut stream = race_attempts(resolved.into_iter().map(TcpStream::connect)).await.ok()?;
+    let verdict = create_query(known).send(&mut stream, INITIAL_FORMAT_VERSION).await;
+    matches!(verdict, Err(HandshakeError::Refused(Refusal::WrongNode))).then_some(stream)
+}
+
 /// Returns `known` with the roster of the node at `address`, if that sends a valid one.
 pub(crate) async fn query_roster(
     known: &Arc<Membership>,
     address: &Address,
 ) -> Option<Arc<Membership>> {
-    let resolved = kupari_client::resolve_address(address.as_str()).await.ok()?;
-    let mut stream = race_attempts(resolved.into_iter().map(TcpStream::connect)).await.ok()?;
-    let verdict = create_query(known).send(&mut stream, INITIAL_FORMAT_VERSION).await;
-    matches!(verdict, Err(HandshakeError::Refused(Refusal::WrongNode))).then_some(())?;
+    let stream = send_query(known, address).await?;
     let mut bytes = Vec::new();
     stream.take(MAX_ROSTER_BYTES).read_to_end(&mut bytes).await.ok()?;
     known.with_encoded_roster(&bytes)

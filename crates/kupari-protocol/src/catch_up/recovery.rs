@@ -159,11 +159,8 @@ impl LockRecovery {
         }
         let report_count = step.membership.committee.count_members(&self.reporters);
         let has_quorum = report_count >= step.membership.committee.quorum_size();
-        // No chain of a dissolved network advances after its last seal, and no quorum will return.
-        let view = step.state().ledger();
-        let is_final =
-            view.governance.is_dissolved && view.iter_sealing_accounts().next().is_none();
-        if !has_quorum && !is_final {
+        // No quorum of a dissolved network will return.
+        if !has_quorum && !step.state().ledger().is_final() {
             return false;
         }
         let grace_ms = if has_quorum { GRACE_MS } else { QUERY_TIMEOUT_MS };

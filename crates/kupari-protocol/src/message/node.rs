@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use kupari_types::Roster;
+use kupari_types::ledger::SignedMemberView;
+use kupari_types::{Epoch, Roster};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
@@ -22,6 +23,15 @@ define_tagged_enum! {
         Failover(Box<FailoverMessage>) = 27,
         /// The ledger's signed roster, which has the accounts that are not in the genesis file.
         Roster(Arc<Roster>) = 79,
+        /// Asks for a `View` that is later than this, because the sender needs witnesses and gets no block.
+        ViewQuery {
+            /// The epoch of the sender's witnesses.
+            epoch: Epoch,
+            /// The number of key changes in its roster.
+            key_change_count: u32,
+        } = 77,
+        /// Answers a `ViewQuery`, at every connected node of the recipient.
+        View(Arc<SignedMemberView>) = 78,
     }
 }
 
@@ -30,6 +40,8 @@ impl MessageLimits for NodeMessage {
         let (name, class, lifetime_ms) = match self {
             Self::Failover(_) => ("failover", Control, LIFETIME_MS),
             Self::Roster(_) => ("roster", Control, LIFETIME_MS),
+            Self::ViewQuery { .. } => ("view_query", Control, LIFETIME_MS),
+            Self::View(_) => ("view", Control, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -41,6 +53,10 @@ impl MessageLimits for NodeMessage {
             Self::Failover(_) => (0, Paced),
             // Dropped unless it has a new account. It is then hashed, and one signature is checked.
             Self::Roster(_) => (MAX_ROSTER_BYTES, Linear),
+            // Each sender gets one answer in five seconds.
+            Self::ViewQuery { .. } => (0, Paced),
+            // One signature is checked for each query of the recipient.
+            Self::View(_) => (2 * MAX_ROSTER_BYTES, Linear),
         };
         Bound::new(variable_bytes, work)
     }

@@ -1,12 +1,13 @@
 //! Connects replication to the witnesses and to the measurement of the uplink.
 
-use kupari_replication::{CpuSample, Status};
-use kupari_types::ledger::{INITIAL_FORMAT_VERSION, ReplicaId};
+use kupari_replication::{CpuSample, Status, WitnessQuorum};
+use kupari_types::ledger::{INITIAL_FORMAT_VERSION, ReplicaId, WriterRecord};
 use kupari_types::{AccountId, SignedHeader};
 
 use super::{Node, Result};
 use crate::failover::SessionTag;
 use crate::history::HistoryStore;
+use crate::leader::FROZEN_KEY_REASON;
 use crate::message::{FailoverMessage, NodeMessage, WitnessMessage};
 use crate::state::HistorySink;
 use crate::watcher::SettlementStall;
@@ -144,8 +145,12 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn advance_failover(&mut self) {
-        let (now_ms, effects) = (self.now.monotonic_ms, &mut self.effects);
+        self.confirm_final_request();
         let request = self.replica.get_witness_request();
+        if request.is_some() && self.is_ledger_stalled() {
+            self.query_peer_view();
+        }
+        let (now_ms, effects) = (self.now.monotonic_ms, &mut self.effects);
         if let Some(quorum) =
             self.witness_caller.advance(now_ms, request, &self.uplink.connected, effects)
         {
@@ -179,6 +184,27 @@ impl<H: HistoryStore> Node<H> {
         self.replica.set_connecting(self.uplink.is_connecting());
     }
 
+    /// Stands in for the witnesses of a dissolved network, which will not return. No chain can advance, and both
+    /// nodes take part, so the better log wins as in any recovery of both.
+    fn confirm_final_request(&mut self) {
+        let is_final = || {
+            self.get_latest_ledger_view().is_final() || self.get_watched_state().ledger().is_final()
+        };
+        if let Some(request) = self.replica.get_witness_request()
+            && self.list_siblings().iter().all(|it| self.linked_siblings.contains(it))
+            && is_final()
+        {
+            let quorum = WitnessQuorum {
+                committee_version: self.replica.get_committee_version(),
+                request,
+                is_complete: true,
+                promised: request.get_ballot(),
+                record: WriterRecord::default(),
+            };
+            self.replica.handle_witness_quorum(self.now, quorum);
+        }
+    }
+
     fn is_ledger_stalled(&self) -> bool {
         let block_interval_ms = self.membership.config.genesis().parameters.block_interval_ms;
         self.get_block_age_ms() / block_interval_ms >= LEDGER_STALL_BLOCK_COUNT
@@ -197,6 +223,9 @@ impl<H: HistoryStore> Node<H> {
             status.waiting_on = Some(format!(
                 "a quorum: {connected} members are connected, and {needed} are needed"
             ));
+        }
+        if status.waiting_on.is_some() && !self.has_current_key(self.membership.roster()) {
+            status.waiting_on = Some(FROZEN_KEY_REASON.to_owned());
         }
         status.waiting_on = self.describe_transfer().or(status.waiting_on);
         status

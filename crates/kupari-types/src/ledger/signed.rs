@@ -119,12 +119,10 @@ impl LedgerStatement for LedgerView {
 
     /// Covers the light accounts by their Merkle root, so only the changed ones are hashed again.
     fn compute_digest(&self, membership: &Membership) -> Digest {
-        let network_id = membership.config.network_id();
-        if self.light.count() == 0 {
-            return Digest::compute(Self::DOMAIN, &(network_id, self));
+        match self.find_light_digest() {
+            None => self.compute_partial_digest(membership, None),
+            digest => self.omit_light_accounts().compute_partial_digest(membership, digest),
         }
-        let message = (network_id, self.omit_light_accounts(), self.light.compute_digest());
-        Digest::compute(Self::DOMAIN, &message)
     }
 
     fn update_directory(&self, directory: &LightDirectory) {

@@ -184,6 +184,11 @@ impl LedgerView {
         members.filter(|(_, account)| account.seal.is_some()).chain(light)
     }
 
+    /// Returns whether the network is dissolved and its last seal has ended, so that no chain can advance.
+    pub fn is_final(&self) -> bool {
+        self.governance.is_dissolved && self.iter_sealing_accounts().next().is_none()
+    }
+
     /// Returns whether `member` is one of [`Self::iter_closed_accounts`].
     pub fn is_member_closed(&self, member: AccountId) -> bool {
         self.accounts.get(member.index()).is_some_and(|it| it.status != AccountStatus::Active)

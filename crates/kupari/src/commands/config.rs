@@ -56,6 +56,11 @@ fn print_ledger_result(
 fn check_node_config(path: &Path, json: bool) -> Result<()> {
     let setup = Setup::load(path)?;
     setup.load_routes()?;
+    if setup.membership.roster().find_key_version(setup.member) != Some(setup.key_version) {
+        eprintln!(
+            "warning: the key in key_file is frozen; the member pays only with the key of kupari member rotate-keys"
+        );
+    }
     check_directory_path(&setup.config.data_directory)?;
     check_directory_owner(&setup.config.data_directory, Identity::from(&setup))?;
     setup.verify_network()?;
@@ -97,7 +102,9 @@ fn check_directory_path(path: &Path) -> Result<()> {
     let name = existing_path.display();
     ensure!(existing_path.is_dir(), "invalid data_directory: {name} is not a directory");
     // The service may run as another user, and systemd creates its directory.
-    if let Err(error) = access(existing_path, Access::WRITE_OK) {
+    let is_state_directory =
+        existing_path == Path::new("/var/lib") && path.parent() == Some(existing_path);
+    if !is_state_directory && let Err(error) = access(existing_path, Access::WRITE_OK) {
         eprintln!("warning: this user cannot write to data_directory: {name}: {error}");
     }
     Ok(())

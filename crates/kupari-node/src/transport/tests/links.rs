@@ -114,6 +114,24 @@ async fn connection_that_a_proxy_stops_serving_is_dialed_again() {
 }
 
 #[tokio::test]
+async fn sibling_is_reached_at_either_address_although_the_other_never_answers() {
+    for is_book_outdated in [false, true] {
+        let fixture = Fixture::new(1);
+        let (silent, mut routes) = (bind_loopback(), fixture.get_routes());
+        routes.published_siblings = routes.addresses[0].clone();
+        let list = match is_book_outdated {
+            true => &mut routes.addresses[0],
+            false => &mut routes.published_siblings,
+        };
+        list[1] = silent.local_addr().unwrap().into();
+        let mut dialer = fixture.start_follower(0, 0);
+        dialer.set_routes(routes);
+        let _listener = fixture.start_follower(0, 1);
+        dialer.expect_link(Endpoint::Sibling(1), true).await;
+    }
+}
+
+#[tokio::test]
 async fn dials_that_are_never_answered_do_not_keep_the_dialed_member_out() {
     let fixture = Fixture::new(2);
     let (firewall, mut routes) = (bind_loopback(), fixture.get_routes());

@@ -216,6 +216,6 @@ pub(super) fn describe_terms(membership: &Membership, terms: &ApplicationTerms) 
     format!(
         "application {} of {}: deposit {deposit} {currency}, bond {bond} {currency}, node key {key}, owner key {owner_key}, addresses {addresses:?}",
         terms.compute_digest(membership),
-        member.name
+        member.name.escape_debug()
     )
 }

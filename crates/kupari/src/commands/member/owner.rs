@@ -11,7 +11,9 @@ use kupari_node::roster::{RosterSources, load_latest_membership};
 use kupari_node::{Config, Setup};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::Problem;
-use kupari_types::ledger::{OwnerAction, OwnerRequest, SignedOwnerRequest, Transaction};
+use kupari_types::ledger::{
+    LedgerView, OwnerAction, OwnerRequest, SignedOwnerRequest, Transaction,
+};
 use kupari_types::{AccountId, KeyProof, Membership};
 
 use super::request_file::{RequestFile, describe_request};
@@ -27,6 +29,13 @@ pub struct OwnerArgs {
     /// Write the unsigned request to this new file, for kupari member sign, instead of sending it.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    account: AccountArgs,
+}
+
+/// The options that name an account and its ledger, without any key.
+#[derive(clap::Args)]
+pub struct AccountArgs {
     /// The configuration file of one of the member's nodes, which need not run.
     #[arg(long, value_name = "FILE", required_unless_present_any = ["directory", "genesis"])]
     config: Option<PathBuf>,
@@ -41,7 +50,13 @@ pub struct OwnerArgs {
     #[arg(long, value_name = "MEMBER", conflicts_with = "config")]
     member: Option<String>,
     #[command(flatten)]
-    ledger: LedgerArgs,
+    pub(super) ledger: LedgerArgs,
+}
+
+impl From<AccountArgs> for OwnerArgs {
+    fn from(account: AccountArgs) -> Self {
+        Self { owner_key: None, output: None, account }
+    }
 }
 
 /// An account, and the ledger to which its owner sends a request.
@@ -71,29 +86,36 @@ impl OwnerArgs {
         &self,
         reader_keys: Option<Arc<SecretKeys>>,
     ) -> Result<OwnerSession<'_>> {
-        let config_file = match self.directory.as_ref().zip(self.member.as_ref()) {
+        let config_file = match self.account.directory.as_ref().zip(self.account.member.as_ref()) {
             Some((directory, index)) => {
                 let index = index.parse().context("--member must be an index for --directory")?;
                 Some(find_devnet_config(directory, index)?)
             }
-            None => self.config.clone(),
+            None => self.account.config.clone(),
         };
         let config = config_file.as_deref().map(Config::load).transpose()?;
-        let (ledger, name) = match (&config, self.genesis.as_ref().zip(self.member.as_ref())) {
-            (Some(config), _) => {
-                let known =
-                    load_latest_membership(config, &load_membership(&config.genesis_file)?)?;
-                let store = ViewStore::from_directory(known.clone(), &config.data_directory);
-                let url = self.ledger.ledger_url.as_ref().unwrap_or(&config.ledger_url);
-                let keys = read_key_file(&config.key_file).ok().map(Arc::new);
-                let ledger = LedgerSession::connect(&self.ledger, url, known)?;
-                (ledger.with_stored_view(&store).with_reader(keys), &config.member)
-            }
-            (None, options) => {
-                let (genesis, name) = options.context("--config or --genesis is required")?;
-                (LedgerSession::for_outsider(&self.ledger, load_membership(genesis)?)?, name)
-            }
-        };
+        let (ledger, name) =
+            match (&config, self.account.genesis.as_ref().zip(self.account.member.as_ref())) {
+                (Some(config), _) => {
+                    let known =
+                        load_latest_membership(config, &load_membership(&config.genesis_file)?)?;
+                    let store = ViewStore::from_directory(known.clone(), &config.data_directory);
+                    let url = self.account.ledger.ledger_url.as_ref().unwrap_or(&config.ledger_url);
+                    let keys = read_key_file(&config.key_file).ok().map(Arc::new);
+                    let ledger = LedgerSession::connect(&self.account.ledger, url, known)?;
+                    (ledger.with_stored_view(&store).with_reader(keys), &config.member)
+                }
+                (None, options) => {
+                    let (genesis, name) = options.context("--config or --genesis is required")?;
+                    (
+                        LedgerSession::for_outsider(
+                            &self.account.ledger,
+                            load_membership(genesis)?,
+                        )?,
+                        name,
+                    )
+                }
+            };
         let ledger = ledger.with_reader(reader_keys);
         let (has_latest_roster, membership) = match ledger.find_membership().await? {
             Some(membership) => (true, membership),
@@ -160,9 +182,22 @@ impl OwnerSession<'_> {
         let request = OwnerRequest::from_status(membership, status, action);
         let Some(path) = &args.output else { return self.sign_request(request, key_proof).await };
         if let Some(setup) = self.load_leaving_node(&request)? {
-            submit_stored_cut(&LedgerSession::for_member(&args.ledger, &setup)?, &setup).await?;
+            submit_stored_cut(&LedgerSession::for_member(&args.account.ledger, &setup)?, &setup)
+                .await?;
         }
-        RequestFile::new(membership, request, key_proof, &signed_status).write_new(path)
+        let mut file = RequestFile::new(membership, request, key_proof, &signed_status);
+        if let Some(view) = self.find_view().await? {
+            file.add_details(membership, &view.governance);
+        }
+        file.write_new(path)
+    }
+
+    /// Returns the ledger's view, unless the ledger refuses this session's key or its lack of one.
+    pub async fn find_view(&self) -> Result<Option<LedgerView>> {
+        self.ledger.get_view().await.map(Some).or_else(|error| match error.downcast_ref() {
+            Some(LedgerError::Refused(problem)) if !problem.retryable => Ok(None),
+            _ => Err(error),
+        })
     }
 
     /// Signs and executes `request`.
@@ -177,9 +212,9 @@ impl OwnerSession<'_> {
         let (setup, signed) =
             (self.load_leaving_node(&request)?, request.sign(membership, &owner_keys));
         let execute =
-            execute_request(&self.ledger, membership, signed, key_proof, args.ledger.json);
+            execute_request(&self.ledger, membership, signed, key_proof, args.account.ledger.json);
         let Some(setup) = setup else { return execute.await };
-        let node_session = LedgerSession::for_member(&args.ledger, &setup)?;
+        let node_session = LedgerSession::for_member(&args.account.ledger, &setup)?;
         let state = submit_stored_cut(&node_session, &setup).await?;
         execute.await?;
         let Some(state) = state else { return Ok(()) };

@@ -1,14 +1,13 @@
 //! `kupari member status`.
 
-use anyhow::Result;
-use kupari_node::Setup;
+use anyhow::{Result, ensure};
 use kupari_types::ledger::LedgerView;
 use kupari_types::{AccountId, Committee, Epoch, Membership};
 use serde::Serialize;
 
 use super::admission::describe_terms;
+use super::owner::{AccountArgs, OwnerArgs};
 use super::request_file::describe_motion;
-use crate::ledger_session::{LedgerArgs, LedgerSession};
 
 #[derive(Serialize)]
 struct Status {
@@ -17,16 +16,25 @@ struct Status {
     committee: CommitteeStatus,
     /// The committee of the handover that runs or waits.
     next_committee: Option<CommitteeStatus>,
+    /// The members whose node key is frozen, and not yet replaced.
+    frozen_members: Vec<String>,
+    is_bond_returned: bool,
+    /// Absent without a node key that may read the ledger. The other fields are public.
+    #[serde(flatten)]
+    details: Option<Details>,
+}
+
+#[derive(Serialize)]
+struct Details {
     waiting_on: Option<String>,
     /// The admitted members that are not in a committee yet.
     arrivals: Vec<String>,
-    /// The members whose node key is frozen, and not yet replaced.
-    frozen_members: Vec<String>,
     applications: Vec<String>,
     votes: Vec<VoteStatus>,
     /// Absent while it is the node key.
     owner_key: Option<String>,
-    is_bond_returned: bool,
+    /// The addresses that the member has published.
+    addresses: Vec<String>,
     is_dissolved: bool,
 }
 
@@ -43,36 +51,59 @@ struct VoteStatus {
     voters: Vec<String>,
 }
 
-pub(super) async fn print_status(setup: &Setup, ledger: &LedgerArgs) -> Result<()> {
-    let view = LedgerSession::for_member(ledger, setup)?.get_view().await?;
-    let membership = setup.membership.with_roster(&view.governance.roster);
-    let status = collect_status(&membership, &view, setup.member);
-    if ledger.json {
+pub(super) async fn print_status(account: AccountArgs) -> Result<()> {
+    let (is_json, owner) = (account.ledger.json, OwnerArgs::from(account));
+    let session = owner.connect(None).await?;
+    let status = match session.find_view().await? {
+        Some(view) => {
+            let membership = session.membership.with_roster(&view.governance.roster);
+            collect_status(&membership, &view, session.account)
+        }
+        None => {
+            ensure!(
+                session.has_latest_roster,
+                "the ledger runs an earlier release, and needs a current node key"
+            );
+            let height = session.ledger.get_owner_status(session.account).await?.0.height;
+            collect_public_status(&session.membership, height, session.account)
+        }
+    };
+    if is_json {
         println!("{}", serde_json::to_string(&status)?);
         return Ok(());
     }
     println!("block {}, epoch {}", status.height, status.epoch);
     print_committee("committee", &status.committee);
     status.next_committee.iter().for_each(|next| print_committee("next committee", next));
-    status.waiting_on.iter().for_each(|reason| println!("the handover waits for {reason}"));
-    status
-        .arrivals
-        .iter()
-        .for_each(|name| println!("{name} joins the committee once its nodes are ready"));
     status.frozen_members.iter().for_each(|name| println!("the node key of {name} is frozen"));
-    status.applications.iter().for_each(|terms| println!("{terms}"));
-    for VoteStatus { motion, voters } in &status.votes {
-        let (count, needed) = (voters.len(), status.committee.quorum_size);
-        println!("vote to {motion}: {count} of {needed} ({})", voters.join(", "));
-    }
-    println!("owner key: {}", status.owner_key.as_deref().unwrap_or("the node key"));
-    if status.is_dissolved {
-        println!("the network is dissolved");
+    match &status.details {
+        Some(details) => print_details(details, status.committee.quorum_size),
+        None => {
+            println!("votes, applications and waiting changes need a current member's node key")
+        }
     }
     if status.is_bond_returned {
         println!("the bond has returned to the wallet");
     }
     Ok(())
+}
+
+fn print_details(details: &Details, quorum_size: usize) {
+    details.waiting_on.iter().for_each(|reason| println!("the handover waits for {reason}"));
+    for name in &details.arrivals {
+        println!("{name} joins the committee once its nodes are ready");
+    }
+    details.applications.iter().for_each(|terms| println!("{terms}"));
+    for VoteStatus { motion, voters } in &details.votes {
+        println!("vote to {motion}: {} of {quorum_size} ({})", voters.len(), voters.join(", "));
+    }
+    println!("owner key: {}", details.owner_key.as_deref().unwrap_or("the node key"));
+    if !details.addresses.is_empty() {
+        println!("published addresses: {}", details.addresses.join(", "));
+    }
+    if details.is_dissolved {
+        println!("the network is dissolved");
+    }
 }
 
 fn print_committee(title: &str, committee: &CommitteeStatus) {
@@ -87,16 +118,43 @@ fn print_committee(title: &str, committee: &CommitteeStatus) {
     }
 }
 
-fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId) -> Status {
-    let governance = &view.governance;
-    let list_names = |accounts: &mut dyn Iterator<Item = AccountId>| {
-        Vec::from_iter(accounts.map(|account| membership.registry.get_name(account).to_owned()))
-    };
-    let describe_committee = |committee: &Committee| CommitteeStatus {
-        members: list_names(&mut committee.members()),
+fn list_account_names(
+    membership: &Membership,
+    accounts: impl Iterator<Item = AccountId>,
+) -> Vec<String> {
+    accounts.map(|account| membership.registry.get_name(account).to_owned()).collect()
+}
+
+fn describe_committee(membership: &Membership, committee: &Committee) -> CommitteeStatus {
+    CommitteeStatus {
+        members: list_account_names(membership, committee.members()),
         fault_tolerance: committee.fault_tolerance(),
         quorum_size: committee.quorum_size(),
-    };
+    }
+}
+
+/// Returns what the roster of `membership` shows.
+fn collect_public_status(membership: &Membership, height: u64, member: AccountId) -> Status {
+    let ([current, latest], registry) = (membership.get_latest_committees(), &membership.registry);
+    let frozen_members = registry.accounts().filter(|&it| registry.is_key_frozen(it));
+    Status {
+        height,
+        epoch: membership.epoch(),
+        committee: describe_committee(membership, current),
+        next_committee: membership
+            .roster()
+            .is_joint()
+            .then(|| describe_committee(membership, latest)),
+        frozen_members: list_account_names(membership, frozen_members),
+        is_bond_returned: membership.roster().is_unbonded(member),
+        details: None,
+    }
+}
+
+fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId) -> Status {
+    let governance = &view.governance;
+    let list_names =
+        |accounts: &mut dyn Iterator<Item = AccountId>| list_account_names(membership, accounts);
     let [current, latest] = membership.get_latest_committees();
     let (next, waiting_on) = if governance.roster.is_joint() {
         let mut missing = current.members().filter(|&it| !governance.reporters.contains(it));
@@ -120,16 +178,9 @@ fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId)
         motion: describe_motion(membership, motion),
         voters: list_names(&mut tally.voters.iter()),
     });
-    Status {
-        height: view.height,
-        epoch: membership.epoch(),
-        committee: describe_committee(current),
-        next_committee: next.as_ref().map(describe_committee),
+    let details = Details {
         waiting_on,
         arrivals: list_names(&mut governance.arrivals.iter()),
-        frozen_members: list_names(
-            &mut membership.registry.accounts().filter(|&it| membership.registry.is_key_frozen(it)),
-        ),
         applications: governance
             .applications
             .values()
@@ -137,7 +188,16 @@ fn collect_status(membership: &Membership, view: &LedgerView, member: AccountId)
             .collect(),
         votes: votes.collect(),
         owner_key: governance.get_owner(member).key.map(|key| hex::encode(key.0)),
-        is_bond_returned: governance.roster.is_unbonded(member),
+        addresses: governance
+            .addresses
+            .get(&member)
+            .map(|it| it.addresses.clone())
+            .unwrap_or_default(),
         is_dissolved: governance.is_dissolved,
+    };
+    Status {
+        next_committee: next.map(|next| describe_committee(membership, &next)),
+        details: Some(details),
+        ..collect_public_status(membership, view.height, member)
     }
 }
