@@ -124,7 +124,12 @@ impl Simulation {
             };
             let expected = match local.member == member {
                 true => Some(process.key_version),
-                false => process.node.membership().roster().find_key_version(member),
+                // The transport refuses an account that the node does not know.
+                false => {
+                    (process.node.membership().roster().find_key_version(member)).filter(|_| {
+                        member.index() < process.node.membership().registry.account_count()
+                    })
+                }
             };
             expected == Some(remote_process.key_version)
         };
