@@ -61,6 +61,12 @@ async fn only_the_issuer_creates_and_redeems_funds() {
     let error = expect_failure(deployment.run_command(&redeem).await);
     assert!(error.contains("not signed"), "{error}");
     let sign = "member sign out.json --yes --genesis acme/genesis.json --owner-key";
+    let error = expect_failure(deployment.run_command(&format!("{sign} issuer.key")).await);
+    assert!(error.contains("not the owner key"), "{error}");
+    // That check rests on a field without a signature, so the ledger must refuse the key too.
+    let mut file: serde_json::Value = read_json(&deployment.get_path("out.json")).unwrap();
+    file.as_object_mut().unwrap().remove("owner_key").unwrap();
+    fs::write(deployment.get_path("out.json"), file.to_string()).unwrap();
     expect_success(deployment.run_command(&format!("{sign} issuer.key")).await);
     let error = expect_failure(deployment.run_command(&redeem).await);
     assert!(error.contains("owner key"), "{error}");

@@ -26,8 +26,10 @@ async fn owner_freezes_and_replaces_a_key_offline_and_both_firms_pay_again() {
         let url = format!("http://127.0.0.1:{}", deployment.ledger_port);
         run(&format!("member submit request.json {genesis} --ledger-url {url}")).await;
         fs::remove_file(deployment.get_path("request.json")).unwrap();
-        // The frozen key reads nothing, and its nodes lose their links.
-        expect_failure(deployment.run_command(&format!("member status {config}")).await);
+        // The frozen key reads only the public roster, and its nodes lose their links.
+        expect_failure(deployment.run_command(&format!("ledger accounts {config}")).await);
+        let status = run(&format!("member status {config}")).await;
+        assert!(status.contains("need a current member's node key"), "{status}");
         deployment.wait_until_blocked(ACME, 0, "quorum").await;
     }
 
