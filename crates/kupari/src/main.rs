@@ -8,6 +8,7 @@ mod output_file;
 mod atomic_request;
 mod commands;
 mod connection;
+mod download;
 mod interruption;
 mod ledger_session;
 mod logging;

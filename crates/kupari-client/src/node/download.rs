@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reqwest::Response;
 
+use super::activity::record_response_part;
 use super::{NodeError, limit_silence};
 use crate::api::StatementFormat;
 
@@ -13,7 +14,8 @@ const LINE_PREFIX_BYTES: usize = 32;
 /// How long an export may send nothing, before its headers too.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The body of a statement, which arrives in chunks.
+/// The body of a statement, which arrives in chunks. Read it inside
+/// [`MemberClient::call`](crate::MemberClient::call), which leaves a node that stops sending.
 #[derive(Debug)]
 pub struct StatementDownload {
     response: Response,
@@ -30,7 +32,10 @@ impl StatementDownload {
     pub async fn read_chunk(&mut self) -> Result<Option<impl AsRef<[u8]> + use<>>, NodeError> {
         let chunk = limit_silence(SILENCE_TIMEOUT, self.response.chunk()).await??;
         match &chunk {
-            Some(bytes) => self.trailer.scan_bytes(bytes),
+            Some(bytes) => {
+                record_response_part();
+                self.trailer.scan_bytes(bytes);
+            }
             None if self.trailer.is_complete => {}
             None => {
                 let cause = "the statement ends before its last line".to_owned();

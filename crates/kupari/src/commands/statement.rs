@@ -1,7 +1,7 @@
 //! `kupari statement`.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -10,9 +10,10 @@ use kupari_client::api::{
     DailyStatement, DailyStatementQuery, Date, ExportQuery, PeriodQuery, StatementFormat,
     StatementQuery, StatementSummary,
 };
-use kupari_client::{MemberClient, StatementDownload};
+use kupari_client::{MemberClient, NodeClient};
 
 use crate::connection::ConnectionArgs;
+use crate::download::copy_download;
 use crate::output_file::OutputFile;
 
 #[derive(clap::Args)]
@@ -80,24 +81,26 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
     let query = ExportQuery { format };
-    let download = if let Some((from, to)) = args.from.zip(args.to) {
-        let query = PeriodQuery { from, to, time_zone: args.time_zone, format };
-        client.call(|node| node.export_period(&query)).await?
-    } else if let Some(date) = args.day {
-        client.call(|node| node.export_day(date, &query)).await?
-    } else {
-        let number = match args.number {
-            Some(number) => number,
-            None => find_latest_number(&client).await?,
-        };
-        client.call(|node| node.export_statement(number, &query)).await?
+    let period = args.from.zip(args.to);
+    let number = match args.number {
+        None if period.is_none() && args.day.is_none() => find_latest_number(&client).await?,
+        number => number.unwrap_or_default(),
     };
-    match &args.output_file {
-        Some(path) => save_download(download, path)
-            .await
-            .with_context(|| format!("cannot write {}", path.display())),
-        None => copy_download(download, &mut io::stdout()).await,
-    }
+    let start_download = async |node: &NodeClient| match (period, args.day) {
+        (Some((from, to)), _) => {
+            let time_zone = args.time_zone.clone();
+            node.export_period(&PeriodQuery { from, to, time_zone, format }).await
+        }
+        (None, Some(date)) => node.export_day(date, &query).await,
+        (None, None) => node.export_statement(number, &query).await,
+    };
+    let Some(path) = &args.output_file else {
+        return copy_download(&client, start_download, io::stdout()).await;
+    };
+    let describe_path = || format!("cannot write {}", path.display());
+    let output = OutputFile::create(path).with_context(describe_path)?;
+    copy_download(&client, start_download, output.as_file()).await?;
+    output.commit().with_context(describe_path)
 }
 
 async fn find_latest_number(client: &MemberClient) -> Result<u64> {
@@ -106,20 +109,6 @@ async fn find_latest_number(client: &MemberClient) -> Result<u64> {
     let latest =
         page.data.first().context("there is no statement yet: no checkpoint has matured")?;
     Ok(latest.number)
-}
-
-async fn save_download(download: StatementDownload, path: &Path) -> Result<()> {
-    let output = OutputFile::create(path)?;
-    copy_download(download, &mut output.as_file()).await?;
-    Ok(output.commit()?)
-}
-
-async fn copy_download(mut download: StatementDownload, output: &mut impl Write) -> Result<()> {
-    let advice = "the statement is incomplete; repeat the command";
-    while let Some(chunk) = download.read_chunk().await.context(advice)? {
-        output.write_all(chunk.as_ref())?;
-    }
-    Ok(output.flush()?)
 }
 
 fn print_summaries(summaries: &[StatementSummary]) -> io::Result<()> {
