@@ -198,7 +198,7 @@ pub async fn execute_run(
     )
     .await;
     let write_result = result_file.write_rows(&result_payer, &rows, &outcomes);
-    let summary = Summary::new(&rows, &outcomes, &result_path);
+    let summary = Summary::new(&rows, &checks, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });
     submit_result.context("the run stopped; repeat the command, which cannot pay a row twice")?;
     write_result.with_context(|| format!("cannot write {}", result_path.display()))?;

@@ -20,7 +20,9 @@ use kupari_types::text::normalize_text;
 use super::account::expect_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Path, Query, read_body};
+use super::extract::{
+    MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, read_body,
+};
 use super::json::parse_object;
 use super::payments::{fetch_changeable_payment, fetch_payment};
 use super::receipts::is_version_9_active;
@@ -43,7 +45,9 @@ pub(super) async fn approve_payment(
     caller: Caller,
     Query(query): Query<ActionQuery>,
     Path(id): Path<String>,
+    body: Body,
 ) -> Result<Json<Payment>, ApiError> {
+    reject_body_fields(&api, body).await?;
     caller.require_permission(Permission::Approve)?;
     let payment = fetch_payment(&api, id.clone()).await?;
     check_total(&payment, query)?;
@@ -56,6 +60,15 @@ pub(super) async fn approve_payment(
     };
     execute_approval(&api, &caller, ids).await?;
     fetch_payment(&api, id).await.map(Json)
+}
+
+/// Fails if `body` has a field. Its sender may mean that as a limit, such as a partial amount.
+async fn reject_body_fields(api: &Api, body: Body) -> Result<(), ApiError> {
+    let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
+    if !matches!(body.trim_ascii(), b"" | b"null") {
+        parse_object::<NoParameters>(&body)?;
+    }
+    Ok(())
 }
 
 /// Fails unless `query` names all that an action on `payment` covers. That never changes.
@@ -178,7 +191,9 @@ pub(super) async fn release_payment(
     caller: Caller,
     Query(query): Query<ActionQuery>,
     Path(id): Path<String>,
+    body: Body,
 ) -> Result<Json<Payment>, ApiError> {
+    reject_body_fields(&api, body).await?;
     let payment = fetch_changeable_payment(&api, &caller, id).await?;
     check_total(&payment, query)?;
     caller.execute(&api, Operation::Release { id: payment.id.clone() }).await?;

@@ -289,10 +289,7 @@ fn add_duplicates(api: &Api, rows: Vec<CheckedRow>, matches: &Matches) -> Vec<Pa
     let submitted = (rows.iter().enumerate()).filter_map(|(index, row)| {
         Some((index, InvoiceGroups::parse_row_count(row.own_payment.as_ref()?.get_metadata())))
     });
-    let added_rows = InvoiceGroups::new(&file_rows).find_added_rows(submitted).into_iter();
-    let mut file_duplicates = HashMap::<_, _>::from_iter(
-        added_rows.map(|(index, other_index)| (index, (DuplicateCriterion::Invoice, other_index))),
-    );
+    let mut file_duplicates = InvoiceGroups::new(&file_rows).find_added_rows(submitted);
     file_duplicates.extend(find_file_duplicates(&file_rows));
     let now_ms = read_unix_time_ms();
     let get_id =

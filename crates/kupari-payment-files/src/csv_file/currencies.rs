@@ -215,9 +215,17 @@ fn ends_with_scale(words: &[&str]) -> bool {
 }
 
 fn has_scale(text: &str) -> bool {
-    let text = text.to_lowercase();
-    let words: Vec<_> = iter_words(&text).collect();
-    (1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count]))
+    // A symbol stands for a code, whether its magnitude precedes it as in `k€`, or follows as in `€m`.
+    ["eur", " eur "].into_iter().any(|code| {
+        let text = text.to_lowercase().replace(is_symbol, code);
+        let words: Vec<_> = iter_words(&text).collect();
+        (1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count]))
+    })
+}
+
+/// In a title, these are more often something else, such as `Ct` for a court.
+fn is_short_minor_unit(word: &str) -> bool {
+    ["ct", "cts", "cnt", "snt"].contains(&word)
 }
 
 /// Removes the initial from a `cell` such as `M. Virtanen`.
@@ -290,7 +298,7 @@ pub fn check_unit_field(name: &str, field: &str, implied_currency: Option<Curren
         return Ok(());
     }
     ensure!(
-        !has_scale(field),
+        !has_scale(field) && !iter_words(&field.to_lowercase()).any(is_short_minor_unit),
         "the column {name:?} has {field:?}, which may be the unit of the amount; write the amount like 1250.00 \
          in the network's currency, and delete the column"
     );

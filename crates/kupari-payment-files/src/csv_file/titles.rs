@@ -14,6 +14,9 @@ use crate::validate::Validator;
 const MAX_TITLE_BYTES: usize = 2_048;
 /// The length of a date such as `15 Mar 2027`, or a label such as `date of payment`.
 const MAX_PHRASE_WORD_COUNT: usize = 3;
+/// No member's name has one of these.
+const NAME_DELIMITERS: [char; 13] =
+    ['"', '\'', '‘', '’', '“', '”', '„', '«', '»', '/', '<', '>', '*'];
 
 /// Returns the non-empty fields of `title` as one text.
 pub fn format_title(title: &Record) -> String {
@@ -60,7 +63,8 @@ pub fn list_unclear_titles(
             .and_then(|previous| apply_label_row(previous, &records[index]))
             .unwrap_or_else(|| label.map_or(title.clone(), |label| format!("{label} {title}")));
         let (words, terms) = (split_words(title), list_terms(title));
-        let mut members = words.iter().filter_map(|word| validator.find_member(trim_word(word)));
+        let names = words.iter().flat_map(|word| word.split(NAME_DELIMITERS));
+        let mut members = names.filter_map(|name| validator.find_member(trim_word(name)));
         members.any(|name| name != validator.payer)
             || VOCABULARY.has_blocking_phrase(&terms)
             || VOCABULARY.has_prohibition(&terms)
@@ -81,18 +85,26 @@ fn has_payment_date_label(terms: &[String]) -> bool {
     labels.any(|label| is_payment_date_label(&label.concat()))
 }
 
-/// Returns whether the free text `note` has a blocking phrase or a future numeric date.
+/// Returns whether the free text `note` has a blocking phrase or a future date.
 pub fn is_unclear_note(note: &str, parser: &DateParser, now: &ZonedDateTime) -> bool {
     let note = &note[..note.floor_char_boundary(MAX_TITLE_BYTES)];
     let words = split_words(note);
     // `has_future_date` is too slow to run on every row of a large file.
-    let is_future_date = |word: &&str| {
-        word.matches(['.', '/', '-']).count() >= 2
-            && parse_leading_date(&[word], parser).iter().any(|date| date.time.date() > now.date())
+    let is_future = |words: &[&str]| {
+        let dates = parser.list_interpretations(trim_word(&words.join(" ")));
+        dates.iter().any(|date| date.time.date() > now.date())
     };
+    let is_future_date =
+        |word: &&str| word.matches(['.', '/', '-']).count() >= 2 && is_future(&[word]);
+    let is_written_date = |words: &[&str]| {
+        trim_word(words[2]).parse().is_ok_and(|year: i16| year >= now.year())
+            && words[..2].iter().any(|word| word.starts_with(char::is_numeric))
+            && is_future(words)
+    };
+    let has_date = words.iter().any(is_future_date) || words.windows(3).any(is_written_date);
     VOCABULARY.has_blocking_phrase(&list_terms(note))
         || VOCABULARY.forbids_payment(note)
-        || words.iter().any(is_future_date) && has_future_date(&words, parser, now)
+        || has_date && has_future_date(&words, parser, now)
 }
 
 /// Returns whether `cell`, of a column with no known meaning, may forbid or delay its row's payment.

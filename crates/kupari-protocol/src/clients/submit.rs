@@ -9,7 +9,7 @@ use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
 use crate::access::Actor;
 use crate::access::admission::Admission;
-use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, Response};
+use crate::api::{Failure, PaymentError, PaymentRequest, RequestError, Response, Submission};
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, MemberState};
@@ -155,13 +155,30 @@ impl Submit {
         });
         let missing =
             || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
-        let results: Vec<_> = results.collect::<Option<_>>().ok_or_else(missing)?;
+        let mut results: Vec<_> = results.collect::<Option<_>>().ok_or_else(missing)?;
+        if self.is_atomic {
+            reject_other_groups(&mut results);
+        }
         let first_error =
             || (0..).zip(&results).find_map(|(index, it)| Some((index, it.as_ref().err()?)));
         Ok(match self.is_atomic.then(first_error).flatten() {
             Some((index, error)) => Err(RequestError::AtomicRow(index, error.clone())),
             None => Ok(Response::Submitted(results)),
         })
+    }
+}
+
+/// Turns each of `results` into a conflict if its payment is from another atomic request than the first.
+fn reject_other_groups(results: &mut [Result<Submission, PaymentError>]) {
+    let mut first_nonce = None;
+    for result in results {
+        if let Ok(Submission { payment, .. }) = result
+            && let Some(group) = payment.options.get_group()
+            && *first_nonce.get_or_insert(group.nonce) != group.nonce
+        {
+            let (id, field) = (payment.remittance.id.clone(), "atomic".to_owned());
+            *result = Err(PaymentError::IdConflict { id, field });
+        }
     }
 }
 

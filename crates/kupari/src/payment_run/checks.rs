@@ -8,7 +8,7 @@ use kupari_client::MemberClient;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{
     Currency, DuplicateCriterion, ErrorCode, ListedPayment, NewPayment, PaymentCheck,
-    PaymentStatus, RefusalReason, Timestamp,
+    PaymentStatus, RefusalReason, Timestamp, WaitingOn,
 };
 use kupari_node::reports::InvoiceGroups;
 
@@ -31,6 +31,8 @@ pub struct RowCheck {
 pub struct ExistingPayment {
     pub status: PaymentStatus,
     pub sequence: Option<u64>,
+    pub waiting_on: Option<WaitingOn>,
+    pub refusal_reason: Option<RefusalReason>,
     pub may_be_paid: bool,
     /// Whether a rollback holds it.
     pub is_held: bool,
@@ -90,6 +92,8 @@ impl RowCheck {
         let existing = check.existing.map(|payment| ExistingPayment {
             status: payment.status,
             sequence: payment.sequence,
+            waiting_on: payment.waiting_on,
+            refusal_reason: payment.refusal_reason,
             may_be_paid: may_be_paid(&payment),
             is_held: is_hold(payment.waiting_on),
             invoice_row_count: InvoiceGroups::parse_row_count(&payment.private.metadata)
@@ -154,7 +158,11 @@ async fn check_chunk<'a>(
 
 fn describe_unpayable_row(line: u64, check: &PaymentCheck) -> String {
     let earlier = check.existing.as_deref().map(|it| EarlierPayment::from(it.clone()).describe());
+    let is_held = check.existing.as_ref().is_some_and(|payment| is_hold(payment.waiting_on));
     match (&check.error, earlier) {
+        (None, Some(earlier)) if is_held => {
+            format!("line {line} is held since a rollback, and is paid once confirmed: {earlier}")
+        }
         (None, earlier) => format!(
             "line {line} was already submitted, and will not be paid again: {}",
             earlier.unwrap_or_default()

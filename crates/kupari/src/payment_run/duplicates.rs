@@ -80,7 +80,7 @@ pub async fn find_duplicates(
     invoice_rows: Vec<(usize, Row)>,
     has_stable_ids: bool,
 ) -> Result<(FileCheck, InvoiceGroups)> {
-    use DuplicateCriterion::{Cancelled, Content, Id, Invoice, Reference};
+    use DuplicateCriterion::{Cancelled, Content, Id, Reference};
     let mut duplicates = RowMessages::default();
     if !checks.iter().any(RowCheck::is_payable) {
         return Ok(Default::default());
@@ -107,7 +107,8 @@ pub async fn find_duplicates(
         Some((index, check.existing.as_ref()?.invoice_row_count.map(|count| count as usize)))
     });
     let added_rows = groups.find_added_rows(submitted).into_iter();
-    let added_rows = added_rows.map(|(index, other_index)| (index, (Invoice, other_index)));
+    let added_rows =
+        added_rows.filter(|&(_, (criterion, _))| !(has_stable_ids && criterion == Reference));
     for (index, (criterion, other_index)) in added_rows.chain(find_file_duplicates(&entries)) {
         if checks[index].is_payable() && !(has_stable_ids && criterion == Content) {
             let other = &rows[other_index];

@@ -100,10 +100,13 @@ pub struct Preview {
     payment_count: usize,
     #[serde(with = "minor_units")]
     pub total_minor: u128,
-    /// The rows that the run would add to the member's payments.
+    /// The rows that the run would pay: the new ones, and those that a rollback holds.
     new_count: usize,
     #[serde(with = "minor_units")]
     pub new_minor: u128,
+    /// The rows with unused ids that the member would reject.
+    #[serde(skip)]
+    rejected_count: usize,
     /// The new rows that are due later.
     scheduled_count: usize,
     /// The new rows that seem to pay an invoice again.
@@ -126,9 +129,8 @@ impl Preview {
         duplicate_count: usize,
         blocked_count: usize,
     ) -> Self {
-        let is_new = |check: &RowCheck| check.existing.is_none() && !check.has_error;
         let new_rows =
-            || rows.iter().zip(checks).filter_map(|(row, check)| is_new(check).then_some(row));
+            || rows.iter().zip(checks).filter_map(|(row, check)| check.is_payable().then_some(row));
         let get_amount = |row: &Row| u128::from(row.amount_minor);
         let now = Some(Timestamp::now());
         Self {
@@ -138,6 +140,10 @@ impl Preview {
             total_minor: rows.iter().map(get_amount).sum(),
             new_count: new_rows().count(),
             new_minor: new_rows().map(get_amount).sum(),
+            rejected_count: checks
+                .iter()
+                .filter(|it| it.has_error && it.existing.is_none())
+                .count(),
             scheduled_count: new_rows().filter(|row| row.process_after > now).count(),
             duplicate_count,
             blocked_count,
@@ -150,14 +156,21 @@ impl fmt::Display for Preview {
         let Self { payer, currency, payment_count, new_count, .. } = self;
         let [total, new_total] = [self.total_minor, self.new_minor].map(format_decimal);
         write!(formatter, "{payment_count} payments from {payer}, total {total} {currency}")?;
+        let used_count = payment_count - new_count - self.rejected_count;
+        if self.rejected_count > 0 {
+            write!(formatter, "; {} will be rejected", self.rejected_count)?;
+        }
+        if used_count == *payment_count {
+            write!(formatter, "; every id was submitted before")?;
+        } else if used_count > 0 {
+            write!(formatter, "; {used_count} ids were submitted before")?;
+        }
         if *new_count == 0 {
-            write!(formatter, "; every id was submitted before, so nothing new will be paid")?;
+            write!(formatter, ", so nothing new will be paid")?;
         } else if new_count < payment_count {
-            let used_count = payment_count - new_count;
             write!(
                 formatter,
-                "; {used_count} ids were submitted before, so only {new_count} new will be paid, \
-                total {new_total} {currency}"
+                ", so only {new_count} new will be paid, total {new_total} {currency}"
             )?;
         }
         if self.scheduled_count > 0 {

@@ -17,6 +17,7 @@ use kupari_types::text::normalize_text;
 use serde::Serialize;
 
 use super::Row;
+use super::checks::RowCheck;
 use super::submit::{AcceptedRow, Outcome};
 use crate::output_file::OutputFile;
 
@@ -150,15 +151,25 @@ pub struct Summary {
     replayed_count: usize,
     #[serde(with = "minor_units")]
     replayed_minor: u128,
+    /// The replayed rows that a rollback had held.
+    #[serde(skip)]
+    confirmed_count: usize,
     /// The rows that the member had accepted either before this run or from an interrupted request.
     resent_count: usize,
     result_file: String,
 }
 
 impl Summary {
-    pub fn new(rows: &[Row], outcomes: &[Outcome], result_path: &Path) -> Self {
+    pub fn new(
+        rows: &[Row],
+        checks: &[RowCheck],
+        outcomes: &[Outcome],
+        result_path: &Path,
+    ) -> Self {
         let result_file = result_path.display().to_string();
         let mut summary = Self { payment_count: rows.len(), result_file, ..Self::default() };
+        summary.confirmed_count =
+            checks.iter().filter(|it| it.existing.is_some() && it.is_payable()).count();
         for (row, outcome) in rows.iter().zip(outcomes) {
             let amount = u128::from(row.amount_minor);
             summary.total_minor += amount;
@@ -236,7 +247,9 @@ impl fmt::Display for Summary {
             self.unfinished_count,
             self.replayed_count,
         )?;
-        if self.replayed_count > 0 {
+        if self.confirmed_count > 0 {
+            write!(formatter, " ({} were held since a rollback)", self.confirmed_count)?;
+        } else if self.replayed_count > 0 {
             write!(formatter, " (total {}, not paid again)", format_decimal(self.replayed_minor))?;
         }
         if self.resent_count > 0 {

@@ -11,7 +11,7 @@ use kupari_client::api::{
 use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
-use super::checks::RowCheck;
+use super::checks::{ExistingPayment, RowCheck};
 use super::duplicates::DuplicateGuard;
 use super::rollback::{confirm_payments, list_held_ids};
 
@@ -59,19 +59,12 @@ impl AcceptedRow {
         Self { status, sequence, waiting_on, refusal_reason, replayed, cause }
     }
 
-    /// Returns the result of a row that its `check` shows as saved, and that therefore needs no request.
-    fn from_saved(check: &RowCheck) -> Option<Self> {
-        let saved =
-            check.existing.as_ref().filter(|it| it.status.is_saved() && !check.has_error)?;
-        let (status, sequence, replayed) = (saved.status, saved.sequence, Some(true));
-        Some(Self {
-            status,
-            sequence,
-            waiting_on: None,
-            refusal_reason: None,
-            replayed,
-            cause: None,
-        })
+    /// Returns the result of a row that its `check` shows as submitted before.
+    fn from_check(check: &RowCheck) -> Option<Self> {
+        let &ExistingPayment { status, sequence, waiting_on, refusal_reason, .. } =
+            check.existing.as_ref().filter(|_| !check.has_error)?;
+        let replayed = Some(true);
+        Some(Self { status, sequence, waiting_on, refusal_reason, replayed, cause: None })
     }
 
     /// Returns whether the payment waits for its time, an approval or a release.
@@ -125,7 +118,10 @@ pub async fn submit_rows(
     should_confirm: bool,
     is_atomic: bool,
 ) -> (Vec<Outcome>, Result<()>) {
-    let get_known_outcome = |check| AcceptedRow::from_saved(check).filter(|_| !is_atomic).map(Ok);
+    // A saved row needs no request.
+    let get_known_outcome = |check| {
+        AcceptedRow::from_check(check).filter(|it| it.status.is_saved() && !is_atomic).map(Ok)
+    };
     let mut outcomes: Vec<Outcome> = checks.iter().map(get_known_outcome).collect();
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
     let mut is_in_doubt = vec![false; rows.len()];
@@ -190,7 +186,12 @@ pub async fn submit_rows(
                         && !is_in_doubt[0]
                         && outcomes[0].is_none() =>
                 {
-                    return (vec![Some(Err(Rc::new(problem))); rows.len()], Ok(()));
+                    // The rows that an earlier run has submitted keep their statuses.
+                    eprintln!("warning: the atomic request was rejected: {problem}");
+                    let problem = Rc::new(problem);
+                    let get_outcome =
+                        |check| Some(AcceptedRow::from_check(check).ok_or_else(|| problem.clone()));
+                    return (checks.iter().map(get_outcome).collect(), Ok(()));
                 }
                 Err(error) => return (outcomes, Err(error.into())),
             };

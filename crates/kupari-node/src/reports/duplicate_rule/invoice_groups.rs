@@ -1,28 +1,30 @@
-//! The rows of a file that divide one invoice among shipments or legs.
+//! The rows of a file that divide one invoice, reference or shipment among shipments or legs.
 //!
 //! A file that an interrupted run has half paid looks like a paid file to which legs were added. So
 //! each leg is submitted with the size of its group, and a group that has grown since then is a duplicate.
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Collector, Criterion, FileRow, FingerprintTable, Scope, Side};
+use super::{Collector, Criterion, FileRow, FingerprintTable, Probe, Scope, Side};
 
 /// The metadata key whose value is the [`InvoiceGroups::get_row_count`] of a payment's row.
 pub const INVOICE_ROW_COUNT_KEY: &str = "invoice_row_count";
 
-/// A partition of a file's rows, in which rows that share an invoice are in one group.
+/// A partition of a file's rows, in which rows that would repeat each other across files are in one group.
 #[derive(Default)]
 pub struct InvoiceGroups {
     /// By row index, the index of one row of its group. A row without an entry is alone.
     roots: HashMap<usize, usize>,
     /// By root.
     row_counts: HashMap<usize, usize>,
+    /// By row index, the most conclusive criterion by which it matches another row.
+    criteria: HashMap<usize, Criterion>,
 }
 
 impl InvoiceGroups {
     /// `rows` is as for [`super::find_file_duplicates`].
     pub fn new(rows: &[impl FileRow]) -> Self {
-        let mut parents = HashMap::new();
+        let (mut parents, mut criteria) = (HashMap::new(), HashMap::<_, Criterion>::new());
         let mut rows_by_payee = HashMap::<_, Vec<_>>::new();
         rows.iter()
             .for_each(|row| rows_by_payee.entry(row.get_fields().payee).or_default().push(row));
@@ -30,27 +32,31 @@ impl InvoiceGroups {
             if rows.iter().all(|row| row.get_fields().texts[3..] == [""; 2]) {
                 continue;
             }
-            let list_fingerprints = |position: usize, side| {
+            let list_probes = |position: usize, side| {
                 let probes = Collector::collect(&rows[position].get_fields(), side, Scope::History);
-                probes
-                    .into_iter()
-                    .filter(|it| it.criterion <= Criterion::Number)
-                    .map(|it| it.fingerprint)
+                probes.into_iter().filter(|it| it.criterion <= Criterion::Shipment)
             };
-            for (side, opposite_side) in [(Side::Record, Side::Probe), (Side::Probe, Side::Record)]
+            for (side, opposite_side) in [(Side::Probe, Side::Record), (Side::Record, Side::Probe)]
             {
                 let opposite = FingerprintTable::new(
                     rows.len(),
                     (0..rows.len()).flat_map(|position| {
-                        list_fingerprints(position, opposite_side).map(move |it| (it, position))
+                        list_probes(position, opposite_side)
+                            .map(move |it| (it.fingerprint, position))
                     }),
                 );
                 for (position, row) in rows.iter().enumerate() {
-                    for other in list_fingerprints(position, side)
-                        .filter_map(|it| opposite.find_first_match(it))
-                    {
-                        let [root, other] = [row.index(), rows[other].index()]
-                            .map(|it| find_root(&mut parents, it));
+                    for Probe { criterion, fingerprint, .. } in list_probes(position, side) {
+                        let Some(other) = opposite.find_first_match(fingerprint) else { continue };
+                        let indexes = [row.index(), rows[other].index()];
+                        for index in indexes.into_iter().filter(|_| indexes[0] != indexes[1]) {
+                            let entry = criteria.entry(index).or_insert(criterion);
+                            // Only a probe knows both sources, and so the exact criterion.
+                            if side == Side::Probe {
+                                *entry = criterion.min(*entry);
+                            }
+                        }
+                        let [root, other] = indexes.map(|it| find_root(&mut parents, it));
                         if root != other {
                             parents.insert(root.max(other), root.min(other));
                         }
@@ -64,7 +70,7 @@ impl InvoiceGroups {
             roots.extend([(index, root), (root, root)]);
             *row_counts.entry(root).or_insert(1) += 1;
         }
-        Self { roots, row_counts }
+        Self { roots, row_counts, criteria }
     }
 
     /// Returns the size of the group that a payment with `metadata` was submitted in.
@@ -78,11 +84,12 @@ impl InvoiceGroups {
     }
 
     /// Returns each row that is not among the `submitted` ones, and whose group is larger than any of
-    /// those has recorded, which comes with its index. Maps its index to that of a submitted row of its group.
+    /// those has recorded, which comes with its index. Maps its index to its criterion, and to the index
+    /// of a submitted row of its group.
     pub fn find_added_rows(
         &self,
         submitted: impl Iterator<Item = (usize, Option<usize>)>,
-    ) -> HashMap<usize, usize> {
+    ) -> HashMap<usize, (Criterion, usize)> {
         let (mut new_rows, mut recorded_counts) = (self.roots.clone(), HashMap::new());
         for (index, count) in submitted {
             let Some(root) = new_rows.remove(&index) else { continue };
@@ -91,7 +98,8 @@ impl InvoiceGroups {
         }
         let added_rows = new_rows.into_iter().filter_map(|(index, root)| {
             let &(recorded_count, submitted_index) = recorded_counts.get(&root)?;
-            (self.row_counts[&root] > recorded_count).then_some((index, submitted_index))
+            (self.row_counts[&root] > recorded_count)
+                .then(|| (index, (self.criteria[&index], submitted_index)))
         });
         added_rows.collect()
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use kupari_client::months::list_months;
 use kupari_types::text::fold_text;
 
 use super::invoice_numbers::strip_zero_fraction;
@@ -275,9 +276,32 @@ fn find_attached_label(word: &str) -> Option<usize> {
         .then_some(label.len() + 1)
 }
 
+/// Returns the index of the punctuation between a number and a label or an ordinary word, as in
+/// `9981/Invoice` or `4711-Oulu`. A month or a code in capitals is a part of its number.
+fn find_attached_word(word: &str) -> Option<usize> {
+    let mut indexes = word.match_indices(['/', '-', '_']).map(|(index, _)| index);
+    indexes.find(|&index| {
+        let suffix = &word[index + 1..];
+        if !word[..index].ends_with(is_digit) || !suffix.starts_with(char::is_alphabetic) {
+            return false;
+        }
+        let letters = fold_letters(split_series(suffix).0);
+        // `INV-1/INV-2` is a list.
+        parse_label(&letters).is_some() && !(has_digit(suffix) && has_letter(&word[..index]))
+            || !has_digit(suffix)
+                && letters.len() > 2
+                && suffix.contains(char::is_lowercase)
+                && list_months(&letters).is_empty()
+    })
+}
+
 /// Appends the `range` of `text`, which has no space, as one word or as several.
 fn push_word<'a>(words: &mut Vec<Word<'a>>, text: &'a str, range: Range<usize>, mut gap: Gap) {
     let (mut start, mut word) = (range.start, &text[range]);
+    if let Some(index) = find_attached_word(word) {
+        push_word(words, text, start..start + index, gap);
+        return push_word(words, text, start + index + 1..start + word.len(), Gap::Break);
+    }
     if let Some(length) = find_attached_label(word) {
         words.push(Word { text: &word[..length], start, gap, is_range_end: false });
         (start, word, gap) = (start + length, &word[length..], Gap::Space);

@@ -215,6 +215,11 @@ fn list_single_forms() -> Vec<String> {
         "Invoice 5509 of 4 January 2026",
         "Invoice 5509, EUR 1,250.00",
         "Your invoice 5509",
+        "Invoice 5509/Oulu",
+        "Invoice 5509-Oulu",
+        "Invoice_5509_Oulu",
+        "Invoice 5509/leg 2",
+        "PO 55/Invoice 5509",
         "Freight invoice 5509, thank you.",
         "Payment of INV-5509.",
     ];
@@ -546,5 +551,5 @@ fn fingerprints_of_generated_payments_are_stable() {
         let fingerprints = Vec::from_iter(recorded.into_iter().chain(probed));
         digest = xxh3_64(format!("{digest}{fingerprints:?}").as_bytes());
     }
-    assert_eq!(digest, 0xe9c332f2d0fac748);
+    assert_eq!(digest, 0xa3775979140657a9);
 }

@@ -146,5 +146,8 @@ async fn atomic_run_pays_no_row_of_an_unfunded_file() {
     }
     let (is_success, output) =
         pay_file(&cluster, format!("{rows}e;member-3;4;A-5\n"), "--yes --atomic").await;
-    assert!(!is_success && output.contains("3 failed, 0 unfinished"), "{output}");
+    assert!(
+        !is_success && output.contains("2 saved (total 3.00), 0 scheduled, 1 failed"),
+        "{output}"
+    );
 }
