@@ -141,6 +141,10 @@ impl Mempool {
             (Transaction::OpenLightAccounts(applications), _) => {
                 self.light.push_openings(applications.len(), transaction)?
             }
+            // A checkpoint of the members alone fits one transaction.
+            (Transaction::UploadCheckpoint(_), _) if self.view.light.count() == 0 => {
+                return Err(AdmissionError::NeedlessUpload);
+            }
             (Transaction::UploadCheckpoint(_), Some(sender)) => {
                 let result = self.uploads.push(&self.view, sender, transaction);
                 self.forget_dropped_parts();

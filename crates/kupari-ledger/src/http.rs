@@ -25,7 +25,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Router};
+use axum::{Extension, Json, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
@@ -34,18 +34,21 @@ use kupari_types::MAX_MEMBER_COUNT;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::SettledHeadQuery;
 use kupari_types::ledger::api::{
-    DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
+    AccountList, DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
 };
 use kupari_types::ledger::{
     BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, LedgerTimestamp,
-    OwnerStatus, StatusAnswer, TimeAnswer, TimestampQuery,
+    OwnerStatus, SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery, Transaction,
 };
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::access::AccessControl;
-use self::access::{LightReader, Reader, identify_sender, refuse_light_reader, require_reader};
+use self::access::{
+    Reader, RestrictedReader, identify_sender, refuse_restricted_reader, require_reader,
+    restrict_former_member,
+};
 use self::capacity::Capacity;
 use self::download::{
     MAX_UNREAD_LIGHT_RESPONSES, MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block,
@@ -99,6 +102,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .chain([Pool::new(MAX_UNREAD_LIGHT_RESPONSES)])
         .collect();
     let version_layer = map_response_with_state(shared.clone(), add_version_header);
+    let restriction_layer = from_fn_with_state(shared.clone(), restrict_former_member);
     let server = Server {
         access: access.clone(),
         shared,
@@ -119,8 +123,11 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
-    // A light account may call these, but reads only its own state.
-    let light_routes = Router::new()
+    // A light account or a former member may call these, but reads only its own state.
+    let own_routes = Router::new()
+        .route("/v1/accounts", get(get_accounts))
+        .route("/v1/settlements", get(list_settlements))
+        .route("/v1/timestamp", get(get_timestamp))
         .route("/v1/light-accounts", post(light::find_accounts))
         .route("/v1/light-accounts/{id}", get(light::get_view))
         .route("/v1/deposits", get(list_deposits))
@@ -128,14 +135,12 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/transactions/{id}", get(get_transaction));
     Router::new()
         .route("/v1/settled-head", get(get_settled_head))
-        .route("/v1/timestamp", get(get_timestamp))
-        .route("/v1/accounts", get(get_accounts))
         .route("/v1/view", get(get_view))
         .route("/v1/updates", post(updates::get_update))
         .route("/v1/blocks/{height}", get(get_block))
-        .route("/v1/settlements", get(list_settlements))
-        .route_layer(from_fn(refuse_light_reader))
-        .merge(light_routes)
+        .route_layer(from_fn(refuse_restricted_reader))
+        .merge(own_routes)
+        .route_layer(restriction_layer)
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
         .route_layer(from_fn_with_state(access, require_reader))
         .merge(public_routes)
@@ -222,9 +227,22 @@ async fn get_timestamp(
     Ok(create_signed_response(&server.shared, LedgerTimestamp { root, first_bonded_epoch }))
 }
 
-async fn get_accounts(State(server): ServerState) -> impl IntoResponse {
-    let body = server.shared.publication.borrow().accounts_json.clone();
-    ([(CONTENT_TYPE, "application/json")], body)
+async fn get_accounts(
+    State(server): ServerState,
+    Extension(RestrictedReader(reader)): Extension<RestrictedReader>,
+) -> Result<Response, ApiError> {
+    let (publication, membership) =
+        (server.shared.get_publication(), server.shared.membership.get());
+    match reader {
+        None => Ok(([(CONTENT_TYPE, "application/json")], publication.accounts_json.clone())
+            .into_response()),
+        Some(account) if account.is_light() => Err(ApiError::RestrictedReader),
+        Some(member) => {
+            let mut list = AccountList::from_view(membership, &publication.view);
+            list.data.retain(|account| account.name == membership.registry.get_name(member));
+            Ok(Json(list).into_response())
+        }
+    }
 }
 
 async fn get_view(
@@ -273,7 +291,7 @@ async fn get_block(
 
 async fn list_deposits(
     State(server): ServerState,
-    Extension(reader): Extension<LightReader>,
+    Extension(reader): Extension<RestrictedReader>,
     query: Result<Query<DepositQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let (Query(query), publication) = (query?, server.shared.get_publication());
@@ -289,7 +307,7 @@ async fn list_deposits(
 
 async fn list_transfer_ids(
     State(server): ServerState,
-    Extension(reader): Extension<LightReader>,
+    Extension(reader): Extension<RestrictedReader>,
     query: Result<Query<TransferIdQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Query(query) = query?;
@@ -307,9 +325,15 @@ fn create_member_error(member_count: usize) -> ApiError {
 
 async fn list_settlements(
     State(server): ServerState,
+    Extension(reader): Extension<RestrictedReader>,
     query: Result<Query<SettlementQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
+    reader.check_account(query.member)?;
+    // A pair has its payer's count of all payments.
+    if query.with_pairs && reader.0.is_some() {
+        return Err(ApiError::RestrictedReader);
+    }
     let member_count = server.shared.membership.get().registry.account_count();
     if (query.member.index()) >= member_count {
         return Err(create_member_error(member_count));
@@ -365,9 +389,16 @@ async fn submit_transaction(
 }
 
 fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError> {
-    let signed = decode(bytes).map_err(|error| {
+    let signed: SignedTransaction = decode(bytes).map_err(|error| {
         ApiError::InvalidRequest(format!("body is not an encoded transaction: {error}"))
     })?;
+    // The contract keeps its rules for the accounts that earlier versions have opened, and a devnet tests them.
+    if matches!(signed.transaction, Transaction::OpenLightAccounts(_))
+        && shared.get_publication().view.governance.upgrade.is_version_9_active()
+        && !shared.membership.get().config.genesis().is_devnet()
+    {
+        return Err(ApiError::LightOpening);
+    }
     let transaction = AuthenticatedTransaction::new(shared.membership.get(), signed)?;
     let requested_id = transaction.get_id();
     let status = shared.lock_mempool().admit_transaction(transaction)?;

@@ -63,6 +63,7 @@ pub(crate) struct Publication {
     /// The latest answers to an [`UpdateQuery`] without `head_indexes`, oldest first.
     encoded_updates: Mutex<VecDeque<(ViewBase, Arc<SharedBody>)>>,
     pub(crate) accounts_json: Bytes,
+    pub(crate) former_members: MemberSet,
     pub(crate) deposits: DepositIndex,
     pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
@@ -93,6 +94,7 @@ impl Publication {
         incoming.update(contract.accepted_cut());
         membership.registry.light().insert_all(&view.light);
         Ok(Arc::new(Self {
+            former_members: view.list_former_members(membership),
             deposits,
             incoming,
             encoded_view: OnceLock::new(),

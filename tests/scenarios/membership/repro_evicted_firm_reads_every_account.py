@@ -1,8 +1,9 @@
-# open:
+# fixed:
+# fixed: --running
 """Only the members, the issuer and the operator can read the ledger (docs/ledger.md, "Running it", and docs/limits.md).
 
-The members evict m4, and its bond returns. m0 then pays m1, and m4 runs `kupari ledger accounts`.
-With --control, m4 uses a key that was never admitted.
+The members evict m4, and its bond returns. m0 then pays m1, and m4 runs `kupari ledger accounts`, which must show only m4.
+With --running, m4's node keeps running, and must lose its access to the ledger and its links to the members.
 """
 
 from support.founded_network import *
@@ -15,6 +16,8 @@ def reproduce_bug():
         require_value(
             wait_until(lambda: network.get_account(former_member)["bond_minor"] == "0", 60, 0.5), "the bond returns"
         )
+        if "--running" in sys.argv:
+            return check_running_node(former_member.nodes[0])
         former_member.stop()
         network[0].require_payment("later", "m1", 12_345)
         expected_balance = str(DEPOSIT + 12_345)
@@ -22,9 +25,6 @@ def reproduce_bug():
             wait_until(lambda: network.get_account(network[1])["settled_minor"] == expected_balance, 30),
             "the payment settles",
         )
-        key_file = former_member.key_file
-        if IS_CONTROL:
-            network.generate_key(key_file := network.directory / "outsider.key")
         result = network.run_command(
             "ledger",
             "accounts",
@@ -32,13 +32,25 @@ def reproduce_bug():
             "--genesis",
             network.genesis_file,
             "--key-file",
-            key_file,
+            former_member.key_file,
             "--ledger-url",
             network.ledger_url,
         )
         print_log("ledger accounts:", result.returncode, result.stderr.strip())
         if expected_balance in result.stdout:
             return "an evicted firm without a bond reads the other members' current balances, and nobody can revoke its key"
+        if result.returncode != 0 or json.loads(result.stdout)["data"] != [network.get_account(former_member)]:
+            return f"an evicted firm cannot read its own wallet: {result.stdout}"
+
+
+def check_running_node(node):
+    def is_excluded():
+        status = node.get_status()
+        connected_count = (status.get("member_status") or {}).get("connected_member_count")
+        return "has left the network" in str(status.get("settlement_stall")) and connected_count == 0
+
+    if not wait_until(is_excluded, 30):
+        return f"the node of an evicted firm without a bond still gets blocks or batches: {node.get_status()}"
 
 
 run_reproduction(reproduce_bug)

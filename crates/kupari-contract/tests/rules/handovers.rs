@@ -237,3 +237,24 @@ fn reports_carry_a_pairs_signed_requests_and_the_old_witnesses_swap_nothing_late
     fixture.assert_rejected(PAYER, Transaction::create_swap(0, record, next), "has changed");
     fixture.assert_applied(PAYER, Transaction::create_swap(1, record, next));
 }
+
+#[test]
+fn departed_firm_is_a_former_member_once_its_epochs_have_expired_even_if_it_is_slashed() {
+    for is_slashed in [false, true] {
+        let mut fixture = Fixture::start_departure();
+        if is_slashed {
+            fixture.assert_applied(PAYEE, fixture.create_double_spend(LEAVER, 0));
+        }
+        fixture.finish_handover(0..3);
+        fixture.run_handover(0..3);
+        let list_former_members = |fixture: &Fixture| {
+            Vec::from_iter(
+                fixture.ledger.view().list_former_members(&fixture.network.membership).iter(),
+            )
+        };
+        fixture.produce_blocks(CLOSING_WINDOW - 1);
+        assert_eq!(list_former_members(&fixture), []);
+        fixture.produce_block();
+        assert_eq!(list_former_members(&fixture), [LEAVER]);
+    }
+}

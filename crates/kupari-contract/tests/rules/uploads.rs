@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kupari_contract::{
-    AuthenticatedTransaction, Contract, LIGHT_SEALS_PER_BLOCK, MAX_LIGHT_LOCK_COUNT, MemoryLedger,
+    AdmissionError, AuthenticatedTransaction, Contract, LIGHT_SEALS_PER_BLOCK,
+    MAX_LIGHT_LOCK_COUNT, MemoryLedger,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{AccountStatus, LightLocks, Transaction};
@@ -45,6 +46,14 @@ fn payers_that_fund_each_other_settle_although_a_seal_times_out_and_the_ledger_r
     }
     fixture.produce_blocks(CHALLENGE_WINDOW);
     assert_eq!(fixture.get_settled_balances()[..2], [500, 1_500]);
+}
+
+#[test]
+fn network_without_light_accounts_queues_no_part() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 1), (PAYEE, PAYER, 1)]);
+    let first_part = create_parts(&cut, create_id(1)).remove(0);
+    assert_eq!(fixture.submit_transaction(PAYER, first_part), Err(AdmissionError::NeedlessUpload));
 }
 
 /// `KUPARI_CLOSING_FIRMS=50000` runs it at the target size, which takes minutes.

@@ -1,9 +1,10 @@
 //! Who may read the ledger: the members, the issuer and the ledger's operator, over TLS.
-//! A light account reads only its own state and other accounts' names. Anyone may read a devnet's.
+//! A light account or a former member reads only its own state and other accounts' names. Anyone may read a devnet's.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 
 use super::capacity::Allocation;
 use super::problem::ApiError;
+use crate::producer::Shared;
 
 /// A challenge is issued for one period, and accepted for one more.
 const CHALLENGE_PERIOD: Duration = Duration::from_secs(900);
@@ -30,14 +32,14 @@ pub(super) enum Channel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Reader(pub Option<AccountId>);
 
-/// The light account that sent an authorized request, if one did. It is an extension of the request.
+/// The light account or former member that sent an authorized request, if one did. It is an extension of the request.
 #[derive(Clone, Copy)]
-pub(super) struct LightReader(pub Option<AccountId>);
+pub(super) struct RestrictedReader(pub Option<AccountId>);
 
-impl LightReader {
-    /// Fails if a light account asks for the state of another `account`.
+impl RestrictedReader {
+    /// Fails if such a reader asks for the state of another `account`.
     pub(super) fn check_account(self, account: AccountId) -> Result<(), ApiError> {
-        self.0.is_none_or(|own| own == account).then_some(()).ok_or(ApiError::LightReader)
+        self.0.is_none_or(|own| own == account).then_some(()).ok_or(ApiError::RestrictedReader)
     }
 }
 
@@ -118,13 +120,28 @@ pub(super) async fn identify_sender(
     run_request(access.authorize_request(&request).unwrap_or(Reader(None)), request, next).await
 }
 
+/// The middleware after [`require_reader`]. It makes a former member a [`RestrictedReader`].
+pub(super) async fn restrict_former_member(
+    State(shared): State<Arc<Shared>>,
+    Extension(Reader(member)): Extension<Reader>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    if member.is_some_and(|member| shared.get_publication().former_members.contains(member))
+        && !shared.membership.get().config.genesis().is_devnet()
+    {
+        request.extensions_mut().insert(RestrictedReader(member));
+    }
+    next.run(request).await
+}
+
 /// The middleware of the routes that reveal other accounts' funds.
-pub(super) async fn refuse_light_reader(
+pub(super) async fn refuse_restricted_reader(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     match request.extensions().get() {
-        Some(LightReader(Some(_))) => Err(ApiError::LightReader),
+        Some(RestrictedReader(Some(_))) => Err(ApiError::RestrictedReader),
         _ => Ok(next.run(request).await),
     }
 }
@@ -132,7 +149,7 @@ pub(super) async fn refuse_light_reader(
 /// Reserves the connection of a member, and passes the sender to the handler. A light account reserves nothing.
 async fn run_request(Reader(sender): Reader, mut request: Request, next: Next) -> Response {
     let reader = Reader(sender.filter(|sender| !sender.is_light()));
-    request.extensions_mut().insert(LightReader(sender.filter(|sender| sender.is_light())));
+    request.extensions_mut().insert(RestrictedReader(sender.filter(|sender| sender.is_light())));
     if let Some((member, slot)) = reader.0.zip(request.extensions().get::<Arc<Allocation>>()) {
         slot.reserve_units(member, 1);
     }

@@ -16,7 +16,7 @@ use kupari_pool::{Lease, Pool};
 use tokio_util::sync::CancellationToken;
 
 use super::Server;
-use super::access::{LightReader, Reader};
+use super::access::{Reader, RestrictedReader};
 use super::problem::ApiError;
 
 /// The large responses that one member may leave unread. A further one closes the oldest.
@@ -42,7 +42,7 @@ impl AsRef<[u8]> for LeasedChunk {
 pub(super) async fn limit_unread_responses(
     State(pools): State<Arc<[Pool]>>,
     Extension(Reader(member)): Extension<Reader>,
-    Extension(LightReader(light)): Extension<LightReader>,
+    Extension(RestrictedReader(light)): Extension<RestrictedReader>,
     request: Request,
     next: Next,
 ) -> Response {

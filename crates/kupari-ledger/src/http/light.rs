@@ -9,7 +9,7 @@ use kupari_types::AccountId;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{LightList, LightQuery, MAX_LOOKUP_COUNT};
 
-use super::access::{LightReader, Reader};
+use super::access::{Reader, RestrictedReader};
 use super::upload::Upload;
 use super::{ApiError, NonceQuery, ServerState, create_signed_response};
 
@@ -18,7 +18,7 @@ const MAX_QUERY_BYTES: usize = 72 * MAX_LOOKUP_COUNT;
 
 pub(super) async fn get_view(
     State(server): ServerState,
-    Extension(reader): Extension<LightReader>,
+    Extension(reader): Extension<RestrictedReader>,
     id: Result<Path<AccountId>, PathRejection>,
     query: Result<Query<NonceQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {

@@ -36,8 +36,15 @@ pub(crate) enum ApiError {
     Unauthorized { network_id: Digest, challenge: Digest },
     #[error("no light account has the id {0}")]
     UnknownLightAccount(kupari_types::AccountId),
-    #[error("a light account may read only its own state")]
-    LightReader,
+    #[error(
+        "a firm that has left the network, or a light account, may read only its own state; \
+         kupari ledger accounts prints a former member's"
+    )]
+    RestrictedReader,
+    #[error(
+        "from format version 9 on, the ledger opens no light account, because no program runs one"
+    )]
+    LightOpening,
     #[error("this call needs TLS; use an https URL with the same port")]
     TlsRequired,
     #[error("the ledger lacks block {0}, which this node has acted on")]
@@ -90,13 +97,14 @@ impl IntoResponse for ApiError {
             }
             Self::Admission(
                 UnorderedPayers | MalformedLocks | UnknownMember(_) | ObsoleteRequest
-                | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart
+                | TooManyItems(_) | InvalidAddresses | NeedsMember | MalformedPart | NeedlessUpload
                 | InvalidRedemptionId | InvalidKeyProof | WrongForm(_),
             )
+            | Self::LightOpening
             | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded", true),
-            Self::LightReader => (StatusCode::FORBIDDEN, "forbidden", false),
+            Self::RestrictedReader => (StatusCode::FORBIDDEN, Problem::FORBIDDEN, false),
             Self::UnknownPath
             | Self::UnknownLightAccount(_)
             | Self::UnknownBlock(_)

@@ -112,6 +112,27 @@ async fn read_response(stream: &mut TcpStream) -> String {
 }
 
 #[tokio::test]
+async fn light_accounts_are_opened_only_before_version_9() {
+    let legacy_network = TestNetwork::new(4, 100);
+    for (network, is_opened) in
+        [(legacy_network, true), (TestNetwork::new(4, 100).with_current_genesis(), false)]
+    {
+        let machines = TestMachines::from_network(network);
+        let producer =
+            machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
+        let TestNetwork { membership, ledger_keys, .. } = &machines.network;
+        let application = machines.network.create_application(AccountId::FIRST_LIGHT, 1);
+        let opening = Transaction::OpenLightAccounts(vec![application]);
+        let signed =
+            SignedTransaction::sign(membership, AccountId::ISSUER, &**ledger_keys, 0, opening);
+        match admit_transaction(&producer.get_shared(), &encode(&signed)) {
+            Ok(_) => assert!(is_opened),
+            Err(error) => assert!(!is_opened && matches!(error, ApiError::LightOpening), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn flood_of_connections_does_not_close_the_upload_of_a_member() {
     const MAX_CONNECTIONS: usize = 16;
     for flooder in FLOODERS {

@@ -19,7 +19,11 @@ pub(crate) struct TestMachines {
 
 impl TestMachines {
     pub(crate) fn new() -> Self {
-        Self { network: TestNetwork::new(4, 100), directory: tempfile::tempdir().unwrap() }
+        Self::from_network(TestNetwork::new(4, 100))
+    }
+
+    pub(crate) fn from_network(network: TestNetwork) -> Self {
+        Self { network, directory: tempfile::tempdir().unwrap() }
     }
 
     pub(crate) async fn start_mirror(&self, name: &str) -> SocketAddr {

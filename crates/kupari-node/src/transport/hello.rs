@@ -66,7 +66,7 @@ pub(super) enum Refusal {
     WrongNode,
     #[error("the address books list different numbers of nodes for the member")]
     ReplicaCount,
-    #[error("the node is in deny_file or lost_replicas")]
+    #[error("the node is in deny_file or lost_replicas, or its firm has left the network")]
     Denied,
     #[error("the node is not its member's leader")]
     NotLeading,

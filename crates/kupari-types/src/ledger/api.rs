@@ -300,6 +300,8 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// The reader may see only its own account.
+    pub const FORBIDDEN: &str = "forbidden";
     /// The call needs the credential of a key that the ledger knows.
     pub const UNAUTHORIZED: &str = "unauthorized";
     /// A transaction's signature is not by the current key of its sender or owner.

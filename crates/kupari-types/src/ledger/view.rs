@@ -12,7 +12,7 @@ use super::{
     Lineage, WalletTransfer,
 };
 use crate::encoding::create_decode_error;
-use crate::{AccountId, Digest, MemberRecord, Membership};
+use crate::{AccountId, Digest, MemberRecord, MemberSet, Membership};
 
 /// The other bits of their byte belong to [`ViewSuffix`].
 const HALTED_FLAG: u8 = 1;
@@ -251,6 +251,20 @@ impl LedgerView {
         }
         let is_returned = self.governance.roster.is_unbonded(member);
         if is_returned { membership.registry.get_record(member).bond_minor } else { 0 }
+    }
+
+    /// Returns the firms that have left for good: their bonds are returned or slashed, and their keys count in no
+    /// certificate that is evidence. They may no longer see the other firms' funds. The last committee of a dissolved
+    /// network is not among them. `membership` must have this view's roster, or a later one.
+    pub fn list_former_members(&self, membership: &Membership) -> MemberSet {
+        let roster = &self.governance.roster;
+        let bonded_epochs = self.governance.first_bonded_epoch.min(roster.epoch())..=roster.epoch();
+        let is_former = |&(id, account): &(AccountId, &AccountView)| {
+            (roster.is_unbonded(id) || account.is_slashed)
+                && account.status == AccountStatus::Closed
+                && !bonded_epochs.clone().any(|epoch| membership.is_endorser(epoch, id))
+        };
+        (0..).map(AccountId).zip(&self.accounts).filter(is_former).map(|(id, _)| id).collect()
     }
 
     /// Returns this view with the accounts of all `admitted` members, which later blocks have opened. Their
