@@ -173,8 +173,9 @@ impl Member {
                         self.ledger.fetch_heads(head_indexes);
                         continue;
                     }
-                    Effect::QueryLedgerHeight { nonce } => {
-                        self.ledger.query_height(nonce);
+                    Effect::QueryLedgerHeight { nonce }
+                    | Effect::QueryConfirmedLedgerHeight { nonce } => {
+                        self.ledger.query_height(nonce, false);
                         continue;
                     }
                     Effect::QueryLedgerTime { nonce } => {

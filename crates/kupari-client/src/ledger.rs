@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{
-    AccountList, DepositList, DepositQuery, Outcome, Problem, SettlementQuery, TransactionStatus,
-    TransferIdList, TransferIdQuery,
+    ABSTAINER_HEADER, AccountList, BLOCK_DIGEST_HEADER, DepositList, DepositQuery, Outcome,
+    Problem, SettlementQuery, TransactionStatus, TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
     AccountStatus, Block, FormatVersion, HeadCollector, HeightAnswer, LedgerSigned,
@@ -105,7 +105,22 @@ impl LedgerClient {
     /// Returns a verified height that was the latest at some time during this call, if `nonce` is
     /// random. It needs no credentials.
     pub async fn get_height(&self, nonce: u64) -> Result<u64, LedgerError> {
-        let request = self.connection.create_get_request("height").query(&[("nonce", nonce)]);
+        self.fetch_height(self.connection.create_get_request("height"), nonce).await
+    }
+
+    /// Like [`Self::get_height`], for the end of the abstention of `member`. A ledger that may have started
+    /// from two old copies refuses it.
+    pub async fn get_confirmed_height(
+        &self,
+        nonce: u64,
+        member: AccountId,
+    ) -> Result<u64, LedgerError> {
+        let request = self.connection.create_get_request("height");
+        self.fetch_height(request.header(ABSTAINER_HEADER, member.0), nonce).await
+    }
+
+    async fn fetch_height(&self, request: RequestBuilder, nonce: u64) -> Result<u64, LedgerError> {
+        let request = request.query(&[("nonce", nonce)]);
         let is_requested = |answer: &HeightAnswer| answer.nonce == nonce;
         let HeightAnswer { height, .. } = self.fetch_statement(request, is_requested).await?;
         self.height.store(height, Ordering::Relaxed);
@@ -206,12 +221,17 @@ impl LedgerClient {
     }
 
     /// Returns the unverified answer to `query`, or `None` if no block followed within its wait.
+    /// `after_digest` is the digest of the query's block, if the caller can present its view.
     pub async fn fetch_update(
         &self,
         query: &UpdateQuery,
+        after_digest: Option<Digest>,
     ) -> Result<Option<UpdateAnswer>, LedgerError> {
         self.height.store(query.after.height, Ordering::Relaxed);
-        let request = self.connection.create_post_request("updates", encode(query));
+        let mut request = self.connection.create_post_request("updates", encode(query));
+        if let Some(digest) = after_digest {
+            request = request.header(BLOCK_DIGEST_HEADER, digest.to_string());
+        }
         let timeout = Duration::from_millis(query.wait_ms) + UPDATE_RESPONSE_TIME;
         match self.connection.send_request_within(request, timeout).await? {
             (StatusCode::NO_CONTENT, _) => Ok(None),
@@ -241,7 +261,7 @@ impl LedgerClient {
                 let entries = answer.heads?.verify_entries(membership, &view)?;
                 view.contains_block(after).then_some((view, signature, entries))
             };
-            let page = self.fetch_update(&query).await?.and_then(verify_answer);
+            let page = self.fetch_update(&query, None).await?.and_then(verify_answer);
             let (latest, signature, entries) =
                 page.ok_or(LedgerError::Malformed(StatusCode::OK))?;
             if let Some(entries) = heads.add_page(&latest, entries) {

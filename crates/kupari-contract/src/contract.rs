@@ -148,8 +148,8 @@ pub struct ExecutedBlock {
     pub matured: Option<MaturedCut>,
 }
 
-/// The ledger's rules. The next state depends only on the state, the time, the transactions and
-/// [`Contract::set_supported_version`].
+/// The ledger's rules. The next state depends only on the state, the time, the transactions,
+/// [`Contract::set_supported_version`] and [`Contract::set_time_confirmed`].
 pub struct Contract {
     pub(crate) membership: Arc<Membership>,
     /// The ledger's key, which certifies the outcome of a seal. Its signatures are deterministic.
@@ -158,6 +158,7 @@ pub struct Contract {
     pub(crate) state: ContractState,
     pub(crate) transfers: TransferLog,
     pub(crate) supported_version: FormatVersion,
+    is_time_confirmed: bool,
 }
 
 impl Contract {
@@ -212,7 +213,15 @@ impl Contract {
         membership.registry.light().insert_all(&state.light.views);
         let verifier = CertificateVerifier::new(membership.clone(), VERIFIED_CERTIFICATE_CAPACITY);
         let (transfers, supported_version) = (TransferLog::new(transfers), NEWEST_FORMAT_VERSION);
-        Self { membership, signer, verifier, state, transfers, supported_version }
+        Self {
+            membership,
+            signer,
+            verifier,
+            state,
+            transfers,
+            supported_version,
+            is_time_confirmed: true,
+        }
     }
 
     /// Returns the membership after the latest block.
@@ -248,6 +257,12 @@ impl Contract {
     /// Returns the lineage that the next views have.
     pub fn lineage_mut(&mut self) -> &mut Lineage {
         &mut self.state.lineage
+    }
+
+    /// Sets whether other clocks have confirmed the blocks' time. No settlement is dated before the previous one, so
+    /// the first waits for that, unless it has a payment.
+    pub fn set_time_confirmed(&mut self, is_confirmed: bool) {
+        self.is_time_confirmed = is_confirmed;
     }
 
     /// Makes the accepted cut settle once more, unless a later settlement is pending already.
@@ -512,7 +527,8 @@ impl Contract {
         let ContractState { accepted, settlements, .. } = &mut self.state;
         settlements.is_window_due |= checkpoint_height == height
             || have_funds_moved && !has_settled && settlements.pending.is_empty();
-        settlements.start_window(&self.membership, accepted, checkpoint_height, height)
+        (self.is_time_confirmed || settlements.count > 0 || checkpoint_height > 0)
+            && settlements.start_window(&self.membership, accepted, checkpoint_height, height)
     }
 }
 

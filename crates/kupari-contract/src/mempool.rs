@@ -89,12 +89,23 @@ impl Mempool {
         &mut self,
         transaction: AuthenticatedTransaction,
     ) -> Result<TransactionStatus, AdmissionError> {
+        self.admit_upload(transaction, self.view.height)
+    }
+
+    /// Like [`Mempool::admit_transaction`], but `reference_height` need only have been recent at `upload_height`, when
+    /// the sender began to upload `transaction`. So no link is too slow for it.
+    pub fn admit_upload(
+        &mut self,
+        transaction: AuthenticatedTransaction,
+        upload_height: u64,
+    ) -> Result<TransactionStatus, AdmissionError> {
         let id = transaction.id;
         if let Some(status) = self.get_status(&id) {
             return Ok(status);
         }
         let (found, max) = (transaction.signed.reference_height, self.view.height);
-        let min = max.saturating_sub(REFERENCE_LIFETIME_BLOCKS).max(self.start_height);
+        let min =
+            max.min(upload_height).saturating_sub(REFERENCE_LIFETIME_BLOCKS).max(self.start_height);
         if !(min..=max).contains(&found) {
             return Err(AdmissionError::StaleReference { found, min, max });
         }

@@ -1,8 +1,8 @@
 //! The time of a block, which no single wrong clock decides.
 //!
-//! It is the median of three: the machine's clock, the previous block's time plus the monotonic
+//! It is the median of three: the machine's clock, the previous median plus the monotonic
 //! time since, and the median of the members' clocks. The first two are not independent: they
-//! drift together, and the second omits an outage. So a majority of all members overrides the median
+//! start together, and the second omits an outage. So a majority of all members overrides the median
 //! if each of their clocks is later than it, or each is earlier.
 
 use std::collections::BTreeMap;
@@ -36,7 +36,10 @@ impl Reading {
 }
 
 pub(crate) struct BlockClock {
-    previous_block: Option<Reading>,
+    /// The time of the previous block, or 0.
+    block_time_ms: u64,
+    /// The median for that block. Unlike its time, it does not follow a system clock that drifts.
+    previous_median: Option<Reading>,
     /// By member.
     member_readings: BTreeMap<AccountId, Reading>,
     /// The size of the committee.
@@ -49,7 +52,8 @@ impl BlockClock {
     /// `block_time_ms` is the time of the latest block, or 0 at genesis.
     pub(crate) fn new(member_count: usize, block_time_ms: u64, instant: Instant) -> Self {
         Self {
-            previous_block: (block_time_ms > 0)
+            block_time_ms,
+            previous_median: (block_time_ms > 0)
                 .then_some(Reading { instant, unix_ms: block_time_ms }),
             member_readings: BTreeMap::new(),
             member_count,
@@ -70,7 +74,7 @@ impl BlockClock {
     /// Returns the time of the block that starts when the machine's clock shows `system`.
     pub(crate) fn choose_block_time(&mut self, system: Reading) -> u64 {
         let Reading { instant, unix_ms: system_ms } = system;
-        let continued_ms = self.previous_block.unwrap_or(system).extrapolate_ms(instant);
+        let continued_ms = self.previous_median.unwrap_or(system).extrapolate_ms(instant);
         let member_times = (self.member_readings.values())
             .filter(|reading| instant - reading.instant < READING_LIFETIME)
             .map(|reading| reading.extrapolate_ms(instant));
@@ -88,12 +92,18 @@ impl BlockClock {
                 "ignoring the system clock, which the members' clocks do not confirm"
             );
             // A reading is early by its transit time. That must not reopen a day that has ended.
-            let block_ms = self.previous_block.map_or(0, |block| block.unix_ms);
+            let block_ms = self.block_time_ms;
             let is_explained = block_ms.saturating_sub(median_ms) <= MAX_TRANSIT_MS;
             unix_ms = if is_explained { median_ms.max(block_ms) } else { median_ms };
         }
-        self.previous_block = Some(Reading { instant, unix_ms });
+        self.previous_median = Some(Reading { instant, unix_ms: median_ms });
+        self.block_time_ms = unix_ms;
         unix_ms
+    }
+
+    /// Returns whether the clocks of a majority of the members have bounded the time of a block of this process.
+    pub(crate) fn has_heard_majority(&self) -> bool {
+        self.previous_upper_bound.is_some()
     }
 
     /// Returns the time nearest to `time_ms` that no majority of all members is entirely before or
@@ -170,6 +180,23 @@ mod tests {
         for step_ms in [-1_000, 1_000] {
             let errors_ms = compute_block_errors((0..30).map(|index| [index * step_ms, 0]));
             assert!(errors_ms.iter().all(|&error_ms| error_ms <= TOLERANCE_MS), "{errors_ms:?}");
+        }
+    }
+
+    #[test]
+    fn drift_of_the_system_clock_does_not_accumulate_without_a_majority() {
+        for member_count in [0, 1] {
+            let start = Instant::now();
+            let mut clock = BlockClock::new(4, NOW_MS, start);
+            for height in 1..30 {
+                let instant = start + Duration::from_millis(height * INTERVAL_MS);
+                let true_ms = NOW_MS + height * INTERVAL_MS;
+                for member in (0..member_count).map(AccountId) {
+                    clock.record_reading(member, Reading { instant, unix_ms: true_ms });
+                }
+                let system = Reading { instant, unix_ms: true_ms + height * 1_000 };
+                assert!(clock.choose_block_time(system).abs_diff(true_ms) <= TOLERANCE_MS);
+            }
         }
     }
 

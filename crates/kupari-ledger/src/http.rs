@@ -14,6 +14,7 @@ mod tls;
 mod updates;
 mod upload;
 
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -29,17 +30,18 @@ use axum::{Extension, Json, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
-use kupari_types::Digest;
 use kupari_types::MAX_MEMBER_COUNT;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::SettledHeadQuery;
 use kupari_types::ledger::api::{
-    AccountList, DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery, TransferIdQuery,
+    ABSTAINER_HEADER, AccountList, DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery,
+    TransferIdQuery,
 };
 use kupari_types::ledger::{
     BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, LedgerTimestamp,
     OwnerStatus, SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery, Transaction,
 };
+use kupari_types::{AccountId, Digest};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -51,7 +53,8 @@ use self::access::{
 };
 use self::capacity::Capacity;
 use self::download::{
-    MAX_UNREAD_LIGHT_RESPONSES, MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block,
+    HeadMemory, MAX_UNREAD_LIGHT_RESPONSES, MAX_UNREAD_RESPONSES, limit_unread_responses,
+    stream_block,
 };
 pub(crate) use self::problem::ApiError;
 pub(crate) use self::restore::create_restore_router;
@@ -72,6 +75,9 @@ struct Server {
     access: Arc<AccessControl>,
     shared: Arc<Shared>,
     upload_memory: Capacity,
+    head_memory: HeadMemory,
+    /// One permit for each member, and the last one for all other senders.
+    sender_turns: Vec<Arc<Semaphore>>,
     mempool_threads: Arc<Semaphore>,
     file_threads: Arc<Semaphore>,
 }
@@ -79,6 +85,18 @@ struct Server {
 impl Server {
     async fn confirm_publication(&self) -> Result<Arc<Publication>, ApiError> {
         self.shared.confirm_publication().await.map_err(ApiError::Unconfirmed)
+    }
+
+    /// Runs `function` on a thread for the mempool. Each `sender` has one call in their queue, so a flood
+    /// delays a member's call by one call for each flooding member, and one for all outsiders.
+    async fn call_mempool<T: Send + 'static>(
+        &self,
+        Reader(sender): Reader,
+        function: impl FnOnce(&Shared) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let index = sender.map_or(MAX_MEMBER_COUNT, |member| member.index().min(MAX_MEMBER_COUNT));
+        let turn = self.sender_turns[index].clone().acquire_owned().await;
+        self.run_blocking(&self.mempool_threads, move |shared| (function(shared), turn).0).await
     }
 
     async fn run_blocking<T: Send + 'static>(
@@ -105,6 +123,8 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
     let restriction_layer = from_fn_with_state(shared.clone(), restrict_former_member);
     let server = Server {
         access: access.clone(),
+        head_memory: HeadMemory::new(shared.membership.get()),
+        sender_turns: (0..=MAX_MEMBER_COUNT).map(|_| Arc::new(Semaphore::new(1))).collect(),
         shared,
         upload_memory: Capacity::new(MAX_BUFFERED_BYTES),
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
@@ -183,10 +203,26 @@ fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> R
 
 async fn get_height(
     State(server): ServerState,
+    headers: HeaderMap,
     query: Result<Query<NonceQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let (nonce, height) = (query?.nonce, server.confirm_publication().await?.view.height);
-    Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
+    let (shared, nonce) = (&server.shared, query?.nonce);
+    let view = server.confirm_publication().await?.view.clone();
+    if let Some(member) = parse_header(&headers, ABSTAINER_HEADER)?.map(AccountId)
+        && !shared.lock_evidence().is_height_confirmed(shared.membership.get(), &view, member)
+    {
+        return Err(ApiError::UnconfirmedHeight);
+    }
+    Ok(create_signed_response(shared, HeightAnswer { nonce, height: view.height }))
+}
+
+/// Returns the value of the header `name`, if `headers` have it.
+fn parse_header<T: FromStr>(headers: &HeaderMap, name: &str) -> Result<Option<T>, ApiError> {
+    let parse_value = |value: &HeaderValue| {
+        (value.to_str().ok().and_then(|text| text.parse().ok()))
+            .ok_or_else(|| ApiError::InvalidRequest(format!("header {name} is malformed")))
+    };
+    headers.get(name).map(parse_value).transpose()
 }
 
 #[derive(Deserialize)]
@@ -199,8 +235,7 @@ async fn get_owner(
     State(server): ServerState,
     query: Result<Query<OwnerQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let (account, publication) =
-        (kupari_types::AccountId(query?.account), server.confirm_publication().await?);
+    let (account, publication) = (AccountId(query?.account), server.confirm_publication().await?);
     Ok(create_signed_response(&server.shared, OwnerStatus::new(&publication.view, account)))
 }
 
@@ -382,13 +417,20 @@ async fn submit_transaction(
 ) -> Result<Response, ApiError> {
     let max_bytes = Limits::from_membership(server.shared.membership.get()).get_max_body_bytes();
     let upload = Upload::new(&server.upload_memory, sender);
+    let start_height = server.shared.get_publication().view.height;
     let bytes = upload.read_body(body, max_bytes).await?;
-    let admission = server
-        .run_blocking(&server.mempool_threads, move |shared| admit_transaction(shared, &bytes));
+    let uploader = sender.0.zip(Some(start_height));
+    let admission =
+        server.call_mempool(sender, move |shared| admit_transaction(shared, &bytes, uploader));
     upload.run_until_evicted(admission).await?
 }
 
-fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError> {
+/// `uploader` is the member whose credentials the request has, and the height when it began.
+fn admit_transaction(
+    shared: &Shared,
+    bytes: &[u8],
+    uploader: Option<(AccountId, u64)>,
+) -> Result<Response, ApiError> {
     let signed: SignedTransaction = decode(bytes).map_err(|error| {
         ApiError::InvalidRequest(format!("body is not an encoded transaction: {error}"))
     })?;
@@ -399,14 +441,18 @@ fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError
     {
         return Err(ApiError::LightOpening);
     }
+    // Anyone else could use a slow upload to replay the transaction after its outcome is forgotten.
+    let own_upload = uploader.filter(|&(member, _)| signed.sender() == Some(member));
     let transaction = AuthenticatedTransaction::new(shared.membership.get(), signed)?;
     let requested_id = transaction.get_id();
-    let status = shared.lock_mempool().admit_transaction(transaction)?;
+    let start_height = own_upload.map_or(u64::MAX, |(_, height)| height);
+    let status = shared.lock_mempool().admit_upload(transaction, start_height)?;
     Ok(create_signed_response(shared, StatusAnswer { requested_id, status }))
 }
 
 async fn get_transaction(
     State(server): ServerState,
+    Extension(reader): Extension<Reader>,
     id: Result<Path<Digest>, PathRejection>,
     query: Result<Query<PollQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
@@ -417,7 +463,7 @@ async fn get_transaction(
         let get_status = move |shared: &Shared| {
             shared.lock_mempool().get_status(&id).ok_or(ApiError::UnknownTransaction)
         };
-        let status = server.run_blocking(&server.mempool_threads, get_status).await?;
+        let status = server.call_mempool(reader, get_status).await?;
         if status.outcome != Outcome::Queued
             || timeout_at(deadline, publications.changed()).await.is_err()
         {

@@ -4,12 +4,14 @@ mod clock;
 mod config;
 mod first_block;
 mod http;
+mod lost_blocks;
 mod mirror;
 mod producer;
 mod restore;
 mod rollback;
 mod settlements;
 mod shared_body;
+mod start_delay;
 mod storage;
 
 use std::convert::Infallible;

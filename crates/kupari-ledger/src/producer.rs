@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::body::Bytes;
 use kupari_contract::{Contract, DepositIndex, ExecutedBlock, IncomingIndex, Mempool};
-use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_mirror::{Catalog, Commit, Disk, FileName, Head};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{encode, encode_extension};
@@ -20,14 +19,16 @@ use kupari_types::ledger::{
 use kupari_types::{AccountId, Cut, Digest, LatestMembership, MemberSet, Membership};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Config;
 use crate::clock::{BlockClock, Reading};
+use crate::lost_blocks::ChainEvidence;
 use crate::mirror::MirroredStore;
 use crate::rollback::RollbackDetector;
 use crate::settlements::{SettlementReader, encode_settlement_files};
 use crate::shared_body::SharedBody;
+use crate::start_delay::wait_for_first_block;
 use crate::storage::{
     DataDirectory, decode_contract, encode_state, encode_transfer_files, open_storage,
 };
@@ -179,6 +180,7 @@ pub(crate) struct Shared {
     pub(crate) rollback: RollbackDetector,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
+    evidence: Mutex<ChainEvidence>,
     mempool: Mutex<Mempool>,
     clock: Mutex<BlockClock>,
 }
@@ -203,6 +205,21 @@ impl Shared {
     /// Returns the number of members that have asked for an update since the previous block started.
     pub(crate) fn count_followers(&self) -> usize {
         self.lock_followers().len()
+    }
+
+    pub(crate) fn lock_evidence(&self) -> MutexGuard<'_, ChainEvidence> {
+        self.evidence.lock().expect("no holder of the evidence panics")
+    }
+
+    /// Returns whether the chain of the `latest` view has `block`, with its `digest` if that is known.
+    pub(crate) fn has_block(
+        &self,
+        latest: &LedgerView,
+        block: BlockId,
+        digest: Option<Digest>,
+    ) -> bool {
+        latest.contains_block(block)
+            && !digest.is_some_and(|it| self.lock_evidence().has_other_block(block.height, it))
     }
 
     fn lock_followers(&self) -> MutexGuard<'_, MemberSet> {
@@ -300,6 +317,7 @@ impl Producer {
             store,
             publication: watch::Sender::new(publication),
             followers: Mutex::default(),
+            evidence: Mutex::new(ChainEvidence::new(view.height)),
             mempool: Mutex::new(Mempool::new(membership.clone(), view)),
             clock: Mutex::new(clock),
             membership: LatestMembership::new(membership),
@@ -317,23 +335,31 @@ impl Producer {
         let interval_ms =
             self.shared.membership.get().config.genesis().parameters.block_interval_ms;
         let interval = Duration::from_millis(interval_ms);
-        let delay =
-            compute_start_delay(data_directory, &self.shared.get_publication().view, interval);
-        let mut start = Instant::now() + delay;
-        let mut statuses = self.shared.store.status.subscribe();
+        let first_view = self.shared.get_publication().view.clone();
+        let (mut start, mut statuses) = (None, self.shared.store.status.subscribe());
         loop {
-            let adoption = statuses.wait_for(|status| status.head != self.chain.head);
-            if timeout_at(start, adoption).await.is_ok() {
+            let delay = async {
+                match start {
+                    Some(start) => sleep_until(start).await,
+                    None => wait_for_first_block(data_directory, &first_view, interval).await,
+                }
+            };
+            let has_adopted = tokio::select! {
+                biased;
+                _ = statuses.wait_for(|status| status.head != self.chain.head) => true,
+                () = delay => false,
+            };
+            if has_adopted {
                 self.reload_chain().await?;
-                start = Instant::now() + interval;
+                start = Some(Instant::now() + interval);
                 continue;
             }
-            start = Instant::now() + interval;
+            start = Some(Instant::now() + interval);
             let time_ms = self.shared.lock_clock().choose_block_time(Reading::read_system_clock());
             let is_delayed;
             (self, is_delayed) = self.produce_block(time_ms).await?;
             if is_delayed {
-                start = Instant::now() + interval;
+                start = Some(Instant::now() + interval);
             }
         }
     }
@@ -397,6 +423,7 @@ impl Producer {
             (&*self.shared, &mut self.chain);
         let transfer_count = contract.transfers().len();
         contract.set_supported_version(self.shared.store.common_version.load(Ordering::Relaxed));
+        contract.set_time_confirmed(self.shared.lock_clock().has_heard_majority());
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
         let block = encode(&LedgerSigned::sign(membership.get(), &**keys, executed.block.clone()));
@@ -435,6 +462,7 @@ impl Producer {
         membership.update(self.chain.contract.membership());
         let publication = Publication::new(membership.get(), keys, &self.chain, Some(&previous))?;
         self.shared.lock_clock().set_committee(&membership.get().committee);
+        self.shared.lock_evidence().add_block(&publication.view);
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(executed);
@@ -451,24 +479,6 @@ impl Producer {
         }
         Ok(())
     }
-}
-
-/// Returns the delay of the block after `view`. The `interval` counts from this boot's first start
-/// with `view`, which `data_directory` records, so frequent restarts do not stop the blocks.
-fn compute_start_delay(data_directory: &Path, view: &LedgerView, interval: Duration) -> Duration {
-    if view.height == 0 {
-        return Duration::ZERO;
-    }
-    let store = HeightStore::from_block(data_directory, view.block_digest);
-    if let Some((_, age_ms)) = store.read_height() {
-        // Nodes prove a rollback and report their clocks before there is a new block.
-        let min_delay = RECONNECT_TIME.min(interval);
-        return interval.saturating_sub(Duration::from_millis(age_ms)).max(min_delay);
-    }
-    if let Err(error) = store.write_height(view.height, read_uptime_ms()) {
-        tracing::warn!(%error, "cannot store the start time in data_directory");
-    }
-    interval
 }
 
 #[cfg(test)]

@@ -28,7 +28,7 @@ use crate::clock::Reading;
 use crate::mirror::refill_copies;
 use crate::producer::RECONNECT_TIME;
 use crate::rollback::RollbackDetector;
-use crate::storage::{Storage, open_storage};
+use crate::storage::{Storage, decode_contract_state, open_storage};
 use crate::{Config, Endpoint, http};
 
 /// What the operator accepts in a restore.
@@ -89,7 +89,11 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
 /// Restores the `data_directory` of `config` again if an earlier version has left a restore unfinished.
 pub(crate) async fn finish_legacy_restore(config: &Config) -> Result<()> {
     let (membership, keys) = config.load_identity()?;
-    let stored = Restore::open(config, membership.into(), keys)?.stored;
+    let membership = Arc::new(membership);
+    let state = open_storage(config.get_paths(), &membership, &keys)?.state().to_vec();
+    // The state alone shows it. The files of the transfers may need the mirror.
+    let stored = decode_contract_state(&state)
+        .map(|state| Contract::from_state(membership, keys, state, Vec::new()));
     if stored.is_some_and(|contract| contract.find_unfinished_restore().is_some()) {
         tracing::warn!("finishing the restore that an earlier version started");
         let summary = restore_directory(config, RestoreOptions::default()).await?;

@@ -75,6 +75,12 @@ impl RollbackDetector {
         let _ = self.loss.set((view.height, encode(&view)));
     }
 
+    /// Like [`RollbackDetector::report_lost_view`], for a lost block whose id this chain has reused.
+    pub(crate) fn report_replaced_block(&self, height: u64) {
+        // No chain has a block of this run, so only a restore or another directory ends the refusal.
+        let _ = self.loss.set((height, encode(&vec![BlockId { run_id: u64::MAX, height }])));
+    }
+
     /// Takes a `block` that `member` has acted on and this ledger lacks. With those of f other members,
     /// [`RollbackDetector::wait_for_rollback`] returns.
     pub(crate) async fn report_unknown_block(

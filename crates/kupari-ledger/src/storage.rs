@@ -133,6 +133,11 @@ pub(crate) fn decode_contract(
     Ok(Contract::from_state(membership.clone(), keys.clone(), state.contract, transfers))
 }
 
+/// Returns the contract's part of a [`Store::state`], unless that is empty or invalid.
+pub(crate) fn decode_contract_state(state: &[u8]) -> Option<ContractState> {
+    decode::<StoredState<ContractState>>(state).ok().map(|stored| stored.contract)
+}
+
 /// Returns whether `error` means that a file is missing or corrupt. Any other I/O error may be transient.
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_none_or(|error: &io::Error| error.kind() == io::ErrorKind::NotFound)

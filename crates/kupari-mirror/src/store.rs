@@ -67,7 +67,7 @@ impl<D: Disk> Store<D> {
         &self.manifest.state
     }
 
-    /// Starts a new chain with `state` at `height` and those of `names` that are on the disk. It
+    /// Starts a new chain with `state` at `height` and the files `names`. It
     /// supersedes a copy whose head is below `height`, and diverges from any other.
     pub fn install_base(
         &mut self,
@@ -75,8 +75,11 @@ impl<D: Disk> Store<D> {
         state: Vec<u8>,
         names: &[FileName],
     ) -> io::Result<()> {
-        let hash_file = |&name| Some((name, compute_file_digest(&self.disk.read_file(name)?)));
-        let files: Catalog = names.iter().filter_map(hash_file).collect();
+        let hash_file = |&name| match self.disk.read_file(name) {
+            Some(contents) => Ok((name, compute_file_digest(&contents))),
+            None => Err(io::Error::other(format!("cannot read {name}"))),
+        };
+        let files: Catalog = names.iter().map(hash_file).collect::<io::Result<_>>()?;
         self.replace_manifest(Manifest::from_base(height, state, files), height)
     }
 

@@ -92,7 +92,8 @@ fn corrupt_manifest_beside_an_empty_copy_does_not_restart_from_genesis() {
 #[test]
 fn base_supersedes_only_a_lower_copy() {
     let mut store = create_disk(&[1, 1]).open_store();
-    store.install_base(6, vec![9], &[1, 2, 3].map(FileName::Settlement)).unwrap();
+    assert!(store.install_base(6, vec![9], &[1, 2, 3].map(FileName::Settlement)).is_err());
+    store.install_base(6, vec![9], &[1, 2].map(FileName::Settlement)).unwrap();
     for (length, is_superseded) in [(0, true), (5, true), (6, false), (7, false)] {
         for disks in list_orders(store.disk().clone(), create_disk(&vec![1; length])) {
             let (mut primary, _host) = start_pair(disks);

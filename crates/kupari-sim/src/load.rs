@@ -395,7 +395,7 @@ impl LoadSimulation {
                 self.traffic.note_broadcast(index, &message);
                 self.send_message(index, 0..self.members.len(), &message);
             }
-            Effect::QueryLedgerHeight { nonce } => {
+            Effect::QueryLedgerHeight { nonce } | Effect::QueryConfirmedLedgerHeight { nonce } => {
                 let height = self.ledger.view().height;
                 member.inbox.push(Input::LedgerHeight(HeightAnswer { nonce, height }));
             }

@@ -15,7 +15,10 @@ The threshold is f + 1 so that Byzantine members can neither hide the absence no
 
 **Cost.** Each such absence adds 32 bytes to every later view, and nodes fetch two whole views.
 
-**What remains.** The first block after the snapshot is produced before the absence can be known. And a ledger that at most f members follow never changes its run.
-Closing both needs a digest per block, which [was rejected](../../decisions/ledger-restore.md).
+**The first block.** It is produced before the absence can be known, and a ledger that at most f members follow never changes its run. A digest per block in the lineage [was rejected](../../decisions/ledger-restore.md).
+But a resumed process remembers the digests of the blocks that it has produced. So a node sends its block's digest in an HTTP header, and presents its view if that differs. The ledger then stops, and refuses to start.
 
-**Tests.** `producer/tests.rs`. `resumed_ledger_that_passes_*` failed without the fix, and `resumed_ledger_that_lacks_only_one_block_*` is an expected failure.
+**What remains.** The digests are not stored, so the fork goes unnoticed if the resumed process restarts before such a node connects. A restore cannot tell the two chains apart, and may continue the longer one.
+Its last step, the repeat of recent credits and deposits, covers the lost block.
+
+**Tests.** `resumed_pair_that_passes_*` failed without the first fix. `resumed_pair_that_lacks_only_one_block_is_noticed` was an expected failure, and `ledger_that_has_reused_the_id_of_a_block_*` checks the second fix through HTTP.

@@ -1,5 +1,5 @@
 # fixed:
-# open: --without-members
+# fixed: --without-members
 """One wrong clock must not date a statement. Only the ledger's wall clock is wrong; all 10 nodes have the right time.
 
 Cases: the clock is one day ahead from the first block; it drifts ahead by under 2 s per block; it is one day behind

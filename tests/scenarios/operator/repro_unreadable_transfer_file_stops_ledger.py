@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The ledger must start from a disk with a bad sector in `transfers/0`, because its mirror has the file.
 
 strace makes each read of that file fail with EIO. With --control, the file is corrupt but readable.

@@ -1,6 +1,6 @@
 //! HTTP requests to the ledger, with TLS and credentials.
 
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use crate::http::{create_client_builder, is_remote_plaintext_url};
 
 /// How long a response may take to begin or stall, in addition to [`compute_transfer_time`].
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+/// At 200 bytes per second, a smaller body arrives within [`REQUEST_TIMEOUT`].
+const LARGE_BODY_BYTES: usize = 8_000;
+/// It gives a body time for about 30 bytes per second.
+const MAX_UPLOAD_SLOWDOWN: u32 = 64;
 /// Above the size of any block.
 const MAX_RESPONSE_BYTES: usize = 512 << 20;
 
@@ -32,6 +36,8 @@ pub(super) struct Connection {
     keys: Option<Arc<SecretKeys>>,
     /// The answer to the ledger's latest challenge.
     credential: Arc<Mutex<Option<Credential>>>,
+    /// The multiple of [`compute_transfer_time`] that a large body gets.
+    upload_slowdown: Arc<AtomicU32>,
     /// The format version in the latest response that names one.
     pub active_version: Arc<AtomicU16>,
 }
@@ -50,6 +56,7 @@ impl Connection {
             membership,
             keys: None,
             credential: Arc::default(),
+            upload_slowdown: Arc::new(1.into()),
             active_version: Arc::new(NEWEST_FORMAT_VERSION.into()),
         })
     }
@@ -94,10 +101,10 @@ impl Connection {
     ) -> Result<(StatusCode, Vec<u8>), LedgerError> {
         let lock_credential = || self.credential.lock().expect("no holder panics");
         let credential = *lock_credential();
-        let mut response = send_with_credential(&request, credential, timeout).await?;
+        let mut response = self.send_with_credential(&request, credential, timeout).await?;
         if let Some(credential) = self.sign_challenge(&response) {
             *lock_credential() = Some(credential);
-            response = send_with_credential(&request, Some(credential), timeout).await?;
+            response = self.send_with_credential(&request, Some(credential), timeout).await?;
         }
         let header = response.headers().get(FORMAT_VERSION_HEADER);
         if let Some(version) = header.and_then(|value| value.to_str().ok()?.parse().ok()) {
@@ -114,6 +121,43 @@ impl Connection {
             self.discard_connections();
         }
         Err(problem.map_or(LedgerError::UnexpectedStatus(status), LedgerError::Refused))
+    }
+
+    async fn send_with_credential(
+        &self,
+        request: &RequestBuilder,
+        credential: Option<Credential>,
+        timeout: Duration,
+    ) -> Result<Response, LedgerError> {
+        let mut request = request.try_clone().expect("no body is a stream");
+        if let Some(credential) = credential {
+            request = request.header(AUTHORIZATION, credential.to_string());
+        }
+        let (client, request) = request.build_split();
+        let request = request?;
+        let body_bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
+        Ok(self.limit_upload_time(body_bytes, timeout, client.execute(request)).await??)
+    }
+
+    /// Awaits the `upload` of `body_bytes`, and `timeout` for its response. The kernel's buffers hide the progress,
+    /// so a slow link looks like a dead one. Each timeout of a large body therefore doubles the time for the next.
+    async fn limit_upload_time<T>(
+        &self,
+        body_bytes: usize,
+        timeout: Duration,
+        upload: impl Future<Output = T>,
+    ) -> Result<T, LedgerError> {
+        let (is_large, start) = (body_bytes > LARGE_BODY_BYTES, Instant::now());
+        let slowdown = if is_large { self.upload_slowdown.load(Ordering::Relaxed) } else { 1 };
+        let transfer_time = compute_transfer_time(body_bytes);
+        let timeout = timeout + transfer_time * slowdown;
+        let result = tokio::time::timeout(timeout, upload).await;
+        if is_large && result.is_err() {
+            self.upload_slowdown.store(MAX_UPLOAD_SLOWDOWN.min(2 * slowdown), Ordering::Relaxed);
+        } else if is_large && start.elapsed() < transfer_time {
+            self.upload_slowdown.store(1, Ordering::Relaxed);
+        }
+        result.or(Err(LedgerError::ResponseTimeout(timeout)))
     }
 
     fn sign_challenge(&self, response: &Response) -> Option<Credential> {
@@ -133,24 +177,6 @@ fn convert_to_tls_url(url: &str) -> Option<Url> {
     let port = url.port_or_known_default();
     url.set_scheme("https").and_then(|()| url.set_port(port)).ok()?;
     Some(url)
-}
-
-async fn send_with_credential(
-    request: &RequestBuilder,
-    credential: Option<Credential>,
-    timeout: Duration,
-) -> Result<Response, LedgerError> {
-    let mut request = request.try_clone().expect("no body is a stream");
-    if let Some(credential) = credential {
-        request = request.header(AUTHORIZATION, credential.to_string());
-    }
-    let (client, request) = request.build_split();
-    let request = request?;
-    let body_bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
-    let timeout = timeout + compute_transfer_time(body_bytes);
-    Ok(tokio::time::timeout(timeout, client.execute(request))
-        .await
-        .or(Err(LedgerError::ResponseTimeout(timeout)))??)
 }
 
 async fn read_body(mut response: Response) -> Result<Vec<u8>, LedgerError> {
@@ -201,6 +227,20 @@ mod tests {
                 }
                 Err(error) => panic!("{error:?}"),
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_upload_gets_more_time_after_each_timeout() {
+        const BODY_BYTES: u64 = 256_000;
+        let membership = TestNetwork::new(1, 0).membership;
+        let connection = Connection::new("http://127.0.0.1", membership).unwrap();
+        let attempts = [(1_000, false), (1_000, true), (1_000, true), (400, false), (400, false)];
+        let fast_attempts = [(400, true), (100_000, true), (1_000, false)];
+        for (bytes_per_second, expected) in attempts.into_iter().chain(fast_attempts) {
+            let upload = tokio::time::sleep(Duration::from_secs(BODY_BYTES / bytes_per_second));
+            let result = connection.limit_upload_time(BODY_BYTES as usize, REQUEST_TIMEOUT, upload);
+            assert_eq!(result.await.is_ok(), expected, "{bytes_per_second} bytes per second");
         }
     }
 

@@ -18,7 +18,7 @@ pub(crate) enum ApiError {
     InvalidRequest(String),
     #[error("the body did not arrive in time")]
     BodyTimeout,
-    #[error("too many uploads are in progress")]
+    #[error("too many uploads or downloads are in progress")]
     Overloaded,
     #[error("no such path")]
     UnknownPath,
@@ -58,6 +58,10 @@ pub(crate) enum ApiError {
          if both copies were lost, run kupari ledger restore"
     )]
     AwaitingMembers,
+    #[error(
+        "since the ledger's start, no quorum of other members has confirmed that it has lost no block"
+    )]
+    UnconfirmedHeight,
     #[error("the ledger has lost block {0}, and stops until its data directory is restored")]
     RolledBack(u64),
     #[error("the ledger cannot confirm its latest block: {0}")]
@@ -119,7 +123,7 @@ impl IntoResponse for ApiError {
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, Problem::UNAUTHORIZED, false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
-            Self::AwaitingMembers => {
+            Self::AwaitingMembers | Self::UnconfirmedHeight => {
                 (StatusCode::SERVICE_UNAVAILABLE, Problem::AWAITING_MEMBERS, true)
             }
             Self::CutRequired => (StatusCode::SERVICE_UNAVAILABLE, Problem::CUT_REQUIRED, true),

@@ -11,15 +11,16 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use kupari_types::encoding::decode;
-use kupari_types::ledger::api::MAX_WAIT_MS;
+use kupari_types::ledger::api::{BLOCK_DIGEST_HEADER, MAX_WAIT_MS};
 use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
 use kupari_types::{HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::access::Reader;
 use super::problem::ApiError;
 use super::upload::Upload;
-use super::{BINARY, ServerState};
+use super::{BINARY, ServerState, parse_header};
 use crate::clock::Reading;
 use crate::producer::EncodedUpdate;
 
@@ -27,13 +28,14 @@ use crate::producer::EncodedUpdate;
 pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
 /// The same for a view without light accounts, after 100,000 starts of the ledger.
 const MAX_MEMBER_VIEW_BYTES: usize = 2 << 20;
-/// A larger view shares its memory among the responses.
-const MAX_COPIED_VIEW_BYTES: usize = 64 << 10;
+/// A larger answer shares its view among the responses, and keeps the lease of its heads.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_ACCOUNT_COUNT) + 64;
 
 pub(super) async fn get_update(
     State(server): ServerState,
     Extension(reader): Extension<Reader>,
+    Extension(eviction): Extension<CancellationToken>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -49,13 +51,14 @@ pub(super) async fn get_update(
     if shared.membership.get().committee.contains(member) {
         shared.lock_clock().record_reading(member, reading);
     }
+    let digest = parse_header(&headers, BLOCK_DIGEST_HEADER)?;
     let mut latest = shared.get_publication().view.clone();
     // A node that does not wait relies on the latest view, as a restarted node of a pair does. And a
     // process that was resumed from a memory snapshot lacks blocks that its mirror has.
     if query.wait_ms == 0 || !latest.contains_block(query.after) {
         latest = server.confirm_publication().await?.view.clone();
     }
-    if !latest.contains_block(query.after) {
+    if !shared.has_block(&latest, query.after, digest) {
         // Only a view shows whether a restore has discarded its block.
         if !query.has_view && !latest.lineage.has_restore() {
             shared
@@ -66,6 +69,10 @@ pub(super) async fn get_update(
         return Err(ApiError::LostBlock(query.after.height));
     }
     shared.add_follower(member);
+    // A node without a block may have lost its disk, so it shows nothing about later blocks.
+    if query.after.height > 0 {
+        shared.lock_evidence().add_confirmer(member);
+    }
     let mut publications = shared.publication.subscribe();
     let next = publications.wait_for(|latest| latest.view.height > query.after.height);
     let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS));
@@ -73,10 +80,12 @@ pub(super) async fn get_update(
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let parts = match shared.get_publication().encode_update(shared, &query) {
-        EncodedUpdate::Parts(parts) => parts,
+        EncodedUpdate::Parts([view, heads]) => {
+            [view, server.head_memory.lease_bytes(member, heads, &eviction)?]
+        }
         EncodedUpdate::Shared(body) => return Ok(body.create_response(&headers)),
     };
-    let body = match parts[0].len() > MAX_COPIED_VIEW_BYTES {
+    let body = match parts[0].len() + parts[1].len() > MAX_COPIED_BYTES {
         true => Body::from_stream(stream::iter(parts.map(Ok::<_, Infallible>))),
         false => parts.concat().into(),
     };
@@ -93,11 +102,15 @@ pub(super) async fn confirm_view(
         .await?;
     let block = view.get_block_id();
     let latest = server.confirm_publication().await?.view.clone();
-    if !latest.contains_block(block) && !latest.has_discarded_view(&view) {
-        shared.rollback.report_lost_view(view);
-        return Err(ApiError::RolledBack(block.height));
+    if shared.has_block(&latest, block, Some(view.block_digest)) || latest.has_discarded_view(&view)
+    {
+        return Ok(StatusCode::NO_CONTENT);
     }
-    Ok(StatusCode::NO_CONTENT)
+    match latest.contains_block(block) {
+        true => shared.rollback.report_replaced_block(block.height),
+        false => shared.rollback.report_lost_view(view),
+    }
+    Err(ApiError::RolledBack(block.height))
 }
 
 pub(super) async fn read_query(

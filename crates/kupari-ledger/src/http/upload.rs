@@ -5,14 +5,13 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use http_body_util::BodyExt;
 use kupari_contract::AdmissionError;
-use kupari_types::ledger::api::compute_transfer_time;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use super::access::Reader;
 use super::capacity::{Allocation, Capacity};
 use super::problem::ApiError;
 
-/// How long a body may stall, or lag behind [`compute_transfer_time`].
+/// How long a body may stall. It may be as slow as it likes, because a full ledger evicts it.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A body's share of the memory for uploads. Only bytes that have arrived count, so a stalled
@@ -38,10 +37,9 @@ impl Upload {
             self.allocation.reserve_units(member, declared_bytes.min(max_bytes as u64) as usize);
         }
         let read_frames = async {
-            let (mut bytes, start) = (Vec::new(), Instant::now());
+            let mut bytes = Vec::new();
             while bytes.len() as u64 + body.size_hint().lower() <= max_bytes as u64 {
-                let due_time = Instant::now().min(start + compute_transfer_time(bytes.len()));
-                let frame = timeout_at(due_time + BODY_TIMEOUT, body.frame()).await;
+                let frame = timeout(BODY_TIMEOUT, body.frame()).await;
                 let Some(frame) = frame.or(Err(ApiError::BodyTimeout))? else { return Ok(bytes) };
                 let frame =
                     frame.map_err(|error| ApiError::InvalidRequest(format!("body: {error}")))?;
@@ -110,9 +108,14 @@ mod tests {
         assert_upload_arrives(2_000).await;
     }
 
-    /// A known issue: a slower body lags behind `compute_transfer_time`.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a steady upload times out")]
+    async fn stalled_upload_times_out() {
+        let body = Body::from_stream(stream::pending::<std::io::Result<Vec<u8>>>());
+        let result = Upload::new(&Capacity::new(1), Reader(None)).read_body(body, 1).await;
+        assert!(matches!(result, Err(ApiError::BodyTimeout)));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn large_upload_arrives_at_1000_bytes_per_second() {
         assert_upload_arrives(1_000).await;
     }

@@ -75,7 +75,11 @@ impl TestMachines {
 
 impl Producer {
     /// Produces a block at each of `times_ms`, after which `follower_count` members ask for the next.
-    async fn produce_blocks(mut self, times_ms: std::ops::Range<u64>, follower_count: u32) -> Self {
+    pub(crate) async fn produce_blocks(
+        mut self,
+        times_ms: std::ops::Range<u64>,
+        follower_count: u32,
+    ) -> Self {
         for time_ms in times_ms {
             self = self.produce_block(time_ms).await.unwrap().0;
             (0..follower_count).for_each(|member| self.shared.add_follower(AccountId(member)));
@@ -83,7 +87,7 @@ impl Producer {
         self
     }
 
-    fn get_view(&self) -> Arc<LedgerView> {
+    pub(crate) fn get_view(&self) -> Arc<LedgerView> {
         self.shared.get_publication().view.clone()
     }
 }
@@ -123,8 +127,12 @@ async fn is_double_rollback_noticed(follower_count: u32, lost_block_count: u64) 
     let resumed =
         machines.take_snapshot(&original, machines.start_mirror("mirror-snapshot").await).await;
     let latest = original.produce_blocks(4..4 + lost_block_count, 4).await.get_view();
-    let fork = resumed.produce_blocks(10..12 + lost_block_count, 1).await.get_view();
-    !fork.contains_block(latest.get_block_id()) && !fork.may_follow(&latest)
+    let resumed = resumed.produce_blocks(10..12 + lost_block_count, 1).await;
+    let (fork, block) = (resumed.get_view(), latest.get_block_id());
+    let is_noticed = !resumed.shared.has_block(&fork, block, Some(latest.block_digest));
+    // A restore can tell the chains apart only by their runs.
+    is_noticed
+        && (lost_block_count == 1 || !fork.contains_block(block) && !fork.may_follow(&latest))
 }
 
 #[tokio::test]
@@ -134,14 +142,12 @@ async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
     }
 }
 
-/// Outside the fault model: the first block after the snapshots has the same id in both chains.
+/// The first block after the snapshots has the same id in both chains.
 #[tokio::test]
-#[should_panic(expected = "members follow a ledger that lacks their block")]
 async fn resumed_pair_that_lacks_only_one_block_is_noticed() {
-    assert!(
-        is_double_rollback_noticed(4, 1).await,
-        "members follow a ledger that lacks their block"
-    );
+    for follower_count in [0, 4] {
+        assert!(is_double_rollback_noticed(follower_count, 1).await);
+    }
 }
 
 #[tokio::test]

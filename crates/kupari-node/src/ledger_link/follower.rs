@@ -34,6 +34,14 @@ const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration:
 /// Short, so that a connection that was silently discarded is soon replaced.
 const POLL_WAIT_MS: u64 = 3_000;
 
+/// The `latest` view of a restored chain, which lacks the effects of a block that the member has acted on.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", SettlementStall::DiscardedBlock { height: *discarded_height, latest_height: latest.height })]
+struct RefusedView {
+    discarded_height: u64,
+    latest: LedgerView,
+}
+
 pub(super) struct Follower {
     client: LedgerClient,
     membership: Arc<Membership>,
@@ -113,10 +121,15 @@ impl Follower {
                 Err(error) => Err(error.into()),
             };
             // Only this member may hold the heads of a discarded block, so it submits them after each block.
-            let stall = result.as_ref().err().and_then(|error| error.downcast_ref());
-            let is_new_refusal = matches!(stall, Some(&SettlementStall::DiscardedBlock { latest_height, .. })
-                if std::mem::replace(&mut refused_height, latest_height) != latest_height);
-            if is_cut_required || is_new_refusal {
+            let refusal = result.as_ref().err().and_then(|error| error.downcast_ref());
+            let refusal = refusal.filter(|RefusedView { latest, .. }| {
+                std::mem::replace(&mut refused_height, latest.height) != latest.height
+            });
+            if let Some(RefusedView { latest, .. }) = refusal {
+                let event = LedgerLinkEvent::ViewDiscarded(latest.governance.roster.clone());
+                drop(inputs.send(Input::LedgerLink(event)).await);
+            }
+            if is_cut_required || refusal.is_some() {
                 drop(inputs.send(Input::LedgerLink(LedgerLinkEvent::CutRequired)).await);
             }
             let was_failing = std::mem::replace(&mut is_failing, result.is_err());
@@ -190,7 +203,8 @@ impl Follower {
             head_indexes,
             time_ms: read_unix_time_ms(),
         };
-        let result = self.client.fetch_update(&query).await;
+        let digest = latest.signature.map(|_| latest.view.block_digest);
+        let result = self.client.fetch_update(&query, digest).await;
         // A ledger that has lost blocks may lack this node's key, which the view's roster has.
         if has_problem_code(&result, Problem::UNAUTHORIZED) {
             self.present_view(latest).await?;
@@ -201,7 +215,7 @@ impl Follower {
         self.present_view(latest).await?;
         // The ledger has not stopped, so a restore has discarded that block.
         let query = UpdateQuery { after: BlockId::default(), has_view: false, wait_ms: 0, ..query };
-        self.client.fetch_update(&query).await
+        self.client.fetch_update(&query, None).await
     }
 
     /// Stores the accepted heads of `view` or a later block, if a restore from `view` could need them. Returns those
@@ -235,7 +249,7 @@ impl Follower {
                 let (cut_view, entries) = cut.clone().verify(membership)?;
                 Some((cut, cut_view, entries, answer.sealed_rows))
             };
-            let answer = self.client.fetch_update(&query).await?.and_then(verify_answer);
+            let answer = self.client.fetch_update(&query, None).await?.and_then(verify_answer);
             let (cut, cut_view, entries, sealed_rows) =
                 answer.ok_or(LedgerError::InvalidSignature)?;
             ensure!(
@@ -281,7 +295,7 @@ impl Follower {
             ensure!(
                 !view.has_discarded_view(earlier)
                     || height > earlier.height && view.may_follow(earlier),
-                SettlementStall::DiscardedBlock { height: earlier.height, latest_height: height }
+                RefusedView { discarded_height: earlier.height, latest: view }
             );
         }
         ensure!(

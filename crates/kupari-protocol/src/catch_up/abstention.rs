@@ -4,7 +4,7 @@
 //! the ledger which block that is, and then every payer to name it.
 //!
 //! The ledger signs a height only after its mirror has confirmed it. So no header that the member has
-//! endorsed names a later block, and no other member has to confirm the answer.
+//! endorsed names a later block. In case both copies are old, it also answers only once a quorum of other members has followed it since its start.
 //!
 //! An offline member or an idle light account names no block. For those the member requests a handover that keeps
 //! the committee. Its reports retire every epoch that the member can have signed before, which ends the whole abstention.
@@ -69,7 +69,7 @@ impl Abstainer {
     pub fn find_height_blocker(&self) -> Option<String> {
         Some(match self.query.as_ref()?.ledger_height {
             Some(height) => format!("a ledger that has not lost the blocks after {height}"),
-            None => "the ledger's current height".to_owned(),
+            None => "the ledger's current height, which a quorum of other members must have reached since its start".to_owned(),
         })
     }
 
@@ -135,7 +135,7 @@ impl Abstainer {
             Abstention::AwaitingHeight => {
                 let create_query = || HeightQuery { nonce: step.rng.random(), ledger_height: None };
                 let nonce = self.query.get_or_insert_with(create_query).nonce;
-                step.effects.push(Effect::QueryLedgerHeight { nonce });
+                step.effects.push(Effect::QueryConfirmedLedgerHeight { nonce });
             }
             Abstention::Through(height) if height < get_nameable_height(step) => {
                 for payer in step.state().iter_abstained_payers().collect::<Vec<_>>() {

@@ -1,8 +1,10 @@
 //! Connects replication to the witnesses and to the measurement of the uplink.
 
+use std::sync::Arc;
+
 use kupari_replication::{CpuSample, Status, WitnessQuorum};
 use kupari_types::ledger::{INITIAL_FORMAT_VERSION, ReplicaId, WriterRecord};
-use kupari_types::{AccountId, SignedHeader};
+use kupari_types::{AccountId, Membership, SignedHeader};
 
 use super::{Node, Result};
 use crate::failover::SessionTag;
@@ -68,7 +70,7 @@ impl<H: HistoryStore> Node<H> {
                 register,
                 latest_header,
             } => {
-                let may_be_unbonded = self.may_miss_unbonding();
+                let may_be_unbonded = self.may_be_unbonded(from);
                 let caller = &mut self.witness_caller;
                 if caller.is_witness(from, committee_version)
                     && !may_be_unbonded
@@ -95,19 +97,25 @@ impl<H: HistoryStore> Node<H> {
         Ok(())
     }
 
-    /// Returns whether the latest view is so old that the keys of its committee may be unbonded. They could then
+    /// Returns whether the latest view is so old that the key of `witness` may be unbonded. It could then
     /// deny a sibling's record. Such a node applies no certificate either, so it loses nothing by not taking over.
     ///
     /// After the loss of both copies of the ledger, the node cannot replace a discarded view by itself. It must
-    /// lead, or else the pairs that need it as a witness never start.
-    fn may_miss_unbonding(&self) -> bool {
+    /// lead, or else the pairs that need it as a witness never start. So a recent block of the restored chain counts too.
+    fn may_be_unbonded(&self, witness: AccountId) -> bool {
         let parameters = self.membership.config.genesis().parameters;
         let window_ms =
             parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
+        let is_restored_endorser = |(restored, arrival_ms): &(Arc<Membership>, u64)| {
+            self.now.monotonic_ms.saturating_sub(*arrival_ms) < window_ms
+                && restored.committee.contains(witness)
+                && restored.registry.find_signing_key(witness)
+                    == self.membership.registry.find_signing_key(witness)
+        };
         // A node without any block has no log with which it could take over.
         self.get_latest_ledger_view().height > 0
             && self.get_block_age_ms() >= window_ms
-            && !self.ledger_health.is_view_discarded
+            && !self.ledger_health.restored_membership.as_ref().is_some_and(is_restored_endorser)
     }
 
     pub(super) fn handle_witness_message(&mut self, from: ReplicaId, message: WitnessMessage) {

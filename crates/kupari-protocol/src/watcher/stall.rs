@@ -1,8 +1,9 @@
 //! Why saved payments are not being settled.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, Membership, Roster};
 
 /// What is wrong with a node's link to the ledger.
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub enum LedgerLinkEvent {
     SubmissionQueued,
     /// A restore of the ledger may lack heads that this node holds.
     CutRequired,
+    /// A restore has discarded the member's block. The restored chain has a new block with this roster.
+    ViewDiscarded(Arc<Roster>),
 }
 
 /// Why saved payments are not being settled, as far as one node can tell.

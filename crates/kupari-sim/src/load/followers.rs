@@ -133,7 +133,7 @@ impl LoadSimulation {
             }
             Effect::StoreWitnessTable(_) => follower.inbox.push(Input::WitnessTableStored),
             Effect::RunTask(task) => follower.inbox.push(Input::TaskCompleted(task.run())),
-            Effect::QueryLedgerHeight { nonce } => {
+            Effect::QueryLedgerHeight { nonce } | Effect::QueryConfirmedLedgerHeight { nonce } => {
                 let height = self.ledger.view().height;
                 follower.inbox.push(Input::LedgerHeight(HeightAnswer { nonce, height }));
             }

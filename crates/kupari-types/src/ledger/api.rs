@@ -11,8 +11,11 @@ use crate::{AccountId, Digest, Domain, Membership};
 
 /// The longest time for which the ledger holds a long poll.
 pub const MAX_WAIT_MS: u64 = 60_000;
-/// The lowest rate at which a body is transferred without a timeout. A full window of locks then
-/// takes 7 minutes, and its reference block is valid for 16 at the default block interval.
+/// The request header of `GET /v1/height` that has the id of a member whose abstention the answer ends.
+pub const ABSTAINER_HEADER: &str = "kupari-abstainer";
+/// The request header of `POST /v1/updates` that has the digest of the block `after`.
+pub const BLOCK_DIGEST_HEADER: &str = "kupari-block-digest";
+/// The lowest rate that a client expects of a body, until an upload has timed out.
 const MIN_BYTES_PER_MS: usize = 2;
 
 /// Returns the time that `byte_count` bytes of a body add to the timeout of a request.

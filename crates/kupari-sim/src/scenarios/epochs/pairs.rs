@@ -1,5 +1,8 @@
 //! Both nodes of a pair claim its register while its witnesses change. The checker fails if both write.
 
+use kupari_protocol::Input;
+use kupari_protocol::watcher::LedgerLinkEvent;
+
 use super::*;
 use crate::host::HostId;
 use crate::network::Partition;
@@ -61,6 +64,16 @@ fn only_one_node_writes_if_both_claim_in_any_block_of_a_departure_or_of_their_cl
 
 #[test]
 fn stale_node_does_not_take_over_through_a_quorum_of_unbonded_keys() -> Outcome {
+    check_takeover_through_unbonded_keys(false)
+}
+
+#[test]
+fn stale_node_does_not_take_over_through_unbonded_keys_after_a_restore_of_the_ledger() -> Outcome {
+    check_takeover_through_unbonded_keys(true)
+}
+
+/// With `is_view_discarded`, the node's link to the ledger reports that a restore has discarded its block.
+fn check_takeover_through_unbonded_keys(is_view_discarded: bool) -> Outcome {
     let (mut simulation, leavers) = (start_with_pair()?, [2, 3, 4, 5, 6].map(AccountId));
     let (mut nodes, leader) = (simulation.get_hosts(PAIR), simulation.find_leader(PAIR));
     nodes.sort_by_key(|&host| Some(host) == leader);
@@ -81,6 +94,13 @@ fn stale_node_does_not_take_over_through_a_quorum_of_unbonded_keys() -> Outcome 
         simulation.restore_member(member, image)?;
     }
     for _ in 0..60 {
+        if is_view_discarded {
+            let id = simulation.hosts[stale_node].process.as_ref().expect("the node runs").id;
+            let discarding = LedgerLinkEvent::ViewDiscarded(simulation.membership.roster().clone());
+            for event in [discarding, LedgerLinkEvent::CutRequired] {
+                simulation.deliver_input(id, Input::LedgerLink(event));
+            }
+        }
         simulation.run_for(1_000)?;
         assert!(!simulation.is_leading(stale_node));
     }
