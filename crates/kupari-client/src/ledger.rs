@@ -315,6 +315,13 @@ impl LedgerClient {
         self.connection.send_request(request).await.map(drop)
     }
 
+    /// Shows the ledger a `view` that release 0.1.0 stored without its signature. It succeeds if a restore has discarded
+    /// that block. A running restore counts the view, and answers with an error.
+    pub async fn present_unsigned_view(&self, view: &LedgerView) -> Result<(), LedgerError> {
+        let request = self.connection.create_post_request("view/unsigned", encode(view));
+        self.connection.send_request(request).await.map(drop)
+    }
+
     /// Gives `cut` to a restore of the ledger.
     pub async fn present_cut(&self, cut: &SignedCut) -> Result<(), LedgerError> {
         let request = self.connection.create_post_request("cuts", encode(cut));

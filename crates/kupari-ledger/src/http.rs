@@ -157,6 +157,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/settled-head", get(get_settled_head))
         .route("/v1/view", get(get_view))
         .route("/v1/updates", post(updates::get_update))
+        .route("/v1/view/unsigned", post(updates::check_unsigned_view))
         .route("/v1/blocks/{height}", get(get_block))
         .route_layer(from_fn(refuse_restricted_reader))
         .merge(own_routes)

@@ -7,6 +7,7 @@ mod http;
 mod lost_blocks;
 mod mirror;
 mod producer;
+mod rebase;
 mod restore;
 mod rollback;
 mod settlements;

@@ -25,6 +25,7 @@ use crate::Config;
 use crate::clock::{BlockClock, Reading};
 use crate::lost_blocks::ChainEvidence;
 use crate::mirror::MirroredStore;
+use crate::rebase::rebase_chain;
 use crate::rollback::RollbackDetector;
 use crate::settlements::{SettlementReader, encode_settlement_files};
 use crate::shared_body::SharedBody;
@@ -270,10 +271,24 @@ impl Chain {
         keys: &Arc<SecretKeys>,
     ) -> Result<Self> {
         let (membership, keys) = (membership.clone(), keys.clone());
+        let common_version = store.common_version.clone();
         let call = store.repeat_call(move |primary| {
-            let (head, state) = (primary.confirm_head()?, primary.store().state().to_vec());
-            match decode_contract(&state, |name| Ok(primary.read_file(name)?), &membership, &keys) {
-                Ok(contract) => Ok(Ok(Self { head, contract, catalog: primary.catalog().clone() })),
+            let mut load_chain = || -> Result<Self> {
+                let head = match primary.confirm_head() {
+                    Err(_) if primary.has_lost_history() => {
+                        let version = common_version.load(Ordering::Relaxed);
+                        rebase_chain(primary, (&membership, &keys), version)?;
+                        primary.confirm_head()?
+                    }
+                    result => result?,
+                };
+                let state = primary.store().state().to_vec();
+                let read_file = |name| Ok(primary.read_file(name)?);
+                let contract = decode_contract(&state, read_file, &membership, &keys)?;
+                Ok(Self { head, contract, catalog: primary.catalog().clone() })
+            };
+            match load_chain() {
+                Ok(chain) => Ok(Ok(chain)),
                 Err(error) => error.downcast().map_or_else(|error| Ok(Err(error)), Err),
             }
         });

@@ -23,7 +23,8 @@ use tokio::time::{Instant, sleep};
 
 use self::collector::Chain;
 pub(crate) use self::collector::{Collector, CutSource};
-use self::directory::{commit_base_block, read_intact_contract, read_intact_transfers};
+pub(crate) use self::directory::commit_base_block;
+use self::directory::{read_intact_contract, read_intact_transfers};
 use crate::clock::Reading;
 use crate::mirror::refill_copies;
 use crate::producer::RECONNECT_TIME;

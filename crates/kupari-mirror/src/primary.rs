@@ -50,6 +50,8 @@ pub struct Primary<D, L> {
     link: L,
     /// Whether the heads were equal in the current session.
     is_synchronized: bool,
+    /// Whether the latest comparison ended with equal heads, and a segment that neither copy has.
+    has_lost_history: bool,
     catalog: Arc<Catalog>,
     /// The head that `catalog` describes.
     catalog_head: Head,
@@ -63,6 +65,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
             store,
             link,
             is_synchronized: false,
+            has_lost_history: false,
             catalog: Arc::default(),
             catalog_head: Head::default(),
             repairs: RepairQueue::default(),
@@ -72,6 +75,17 @@ impl<D: Disk, L: Link> Primary<D, L> {
     /// Returns the local copy.
     pub fn store(&self) -> &Store<D> {
         &self.store
+    }
+
+    /// Returns the local copy, for a [new base](Store::install_base). The next call compares the chains again.
+    pub fn store_mut(&mut self) -> &mut Store<D> {
+        self.is_synchronized = false;
+        &mut self.store
+    }
+
+    /// Returns whether the latest call has failed only because both copies lack a file of the history. Their heads are equal.
+    pub fn has_lost_history(&self) -> bool {
+        self.has_lost_history
     }
 
     /// Returns the permanent files up to the latest confirmed or committed head.
@@ -107,6 +121,7 @@ impl<D: Disk, L: Link> Primary<D, L> {
 
     /// Starts a session, and makes the shorter chain adopt the longer.
     fn synchronize(&mut self) -> Result<(), Error> {
+        (self.is_synchronized, self.has_lost_history) = (false, false);
         self.link.reconnect().map_err(Error::Unavailable)?;
         let Response::Head(remote, remote_damage) = self.send_request(&Request::GetHead)? else {
             return Err(self.reject_response());
@@ -150,7 +165,9 @@ impl<D: Disk, L: Link> Primary<D, L> {
                 );
             }
         }
-        self.load_catalog()?;
+        let result = self.load_catalog();
+        self.has_lost_history = matches!(result, Err(Error::LostFile(_)));
+        result?;
         self.restart_checks();
         self.is_synchronized = true;
         Ok(())

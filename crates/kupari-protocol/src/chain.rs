@@ -56,6 +56,8 @@ pub(crate) struct Chain {
     pub preverifier: Preverifier,
     /// The payers whose heads the ledger cannot accept, according to the node's watcher.
     pub unsettleable_payers: BTreeSet<AccountId>,
+    /// Whether the node has taken part in a restore of the ledger, and has no block of the restored chain yet.
+    pub is_restore_pending: bool,
     /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
     pub refused_indexes: BTreeMap<AccountId, u64>,
     /// By peer and payer, the highest head that the peer has supplied during a recovery without its funding.
@@ -82,6 +84,7 @@ impl Chain {
             fetch_queue: FetchQueue::default(),
             pages: Pages::default(),
             unsettleable_payers: BTreeSet::new(),
+            is_restore_pending: false,
             verifier: CertificateVerifier::new(step.membership.clone(), CERTIFICATE_CAPACITY),
             preverifier: Preverifier::default(),
             refused_indexes: BTreeMap::new(),

@@ -1,8 +1,11 @@
-"""Members to which a discarded block is relayed follow the restored ledger once its deposit is repeated.
+# fixed:
+# fixed: --restart --repeat
+# open: --restart
+"""A block that a restore has discarded must not stall the members to which it is relayed.
 
 Only member 3 fetches the block of its deposit, and it is offline during the restore. Member 2 votes in the restore, but has not
-fetched the restored block when member 3 returns, pays, and so relays the lost one.
-With --control, member 2 has fetched it.
+fetched the restored block when member 3 returns, pays, and so relays the lost one. Member 2 must follow the restored ledger.
+With --restart, member 2 has restarted since the restore, so it takes the lost block. With --repeat, the deposit is then repeated.
 """
 
 from support.restore import *
@@ -26,19 +29,33 @@ def reproduce_bug() -> str | None:
         network.partition_members()
         network.set_ledger_link(range(3), True)
         network.require_restore()
-        network.set_ledger_link([2], IS_CONTROL)
+        network.set_ledger_link([2], False)
+        network.partition_members([2], [0, 1])  # Otherwise any peer may relay its block first.
+        has_restarted = "--restart" in sys.argv
+        if has_restarted:
+            network.nodes[2].kill()
+            network.nodes[2].start()
         network.ledger.start()
         network.wait_for_blocks(6)
-        network.partition_members([2], [0, 1])  # Otherwise any peer may relay its block first.
         relay_count = len(find_log_lines(network.nodes[2], RELAY_MESSAGE))
         holder.start()
         wait_until(
             lambda: holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT).status == 202, 5
         )
-        is_relayed = wait_until(lambda: len(find_log_lines(network.nodes[2], RELAY_MESSAGE)) > relay_count, 20)
-        require_value(is_relayed or IS_CONTROL, "member 2 observes the lost block")
+        is_relayed = wait_until(
+            lambda: len(find_log_lines(network.nodes[2], RELAY_MESSAGE)) > relay_count, 20 if has_restarted else 8
+        )
+        require_value(is_relayed or not has_restarted, "member 2 observes the lost block")
         network.partition_members()
         network.set_ledger_link([2], True)
+        if "--repeat" not in sys.argv:
+
+            def find_stall():
+                return network.nodes[2].get_status().get("settlement_stall", "no status")
+
+            if is_relayed and wait_until(lambda: "has discarded block" in str(find_stall()), 30):
+                return f"member 2 has taken the discarded block: {find_stall()}"
+            require_value(not is_relayed, "member 2 reports the discarded block")
         require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the repeat succeeds")
         require_value(network.wait_until_ready(network.nodes, 30), "every node is ready")
         holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT)

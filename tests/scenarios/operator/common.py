@@ -1,6 +1,7 @@
 # ruff: noqa: F401
 """Helpers that the scripts in this directory share."""
 
+import concurrent.futures
 import os
 import re
 import sys
@@ -44,6 +45,22 @@ def read_errors(server, line_count=3):
     with open(server.log_file, errors="replace") as log_file:
         lines = [line.strip()[:420] for line in log_file if re.search(" WARN | ERROR |^error|^Error|panicked", line)]
     return lines[-line_count:]
+
+
+def fill_transfer_file(cluster):
+    """Makes deposits until both machines of the ledger have `transfers/0`, which holds 1,024, and their `state` no longer has it."""
+    ledger = cluster.ledger
+
+    def submit_deposit(index):
+        body = {"id": f"deposit-{index}", "amount_minor": "1"}
+        return wait_until(
+            lambda: cluster.nodes[index % 4].call_api("POST", "/v1/deposits", body, 30).status == 201, 60, 0.2
+        )
+
+    with concurrent.futures.ThreadPoolExecutor(24) as pool:
+        require_value(all(pool.map(submit_deposit, range(1030))), "every deposit is executed")
+    require_value(submit_deposit(1030), "a later block executes a deposit")
+    require_value(wait_until(lambda: ledger.call_api("GET", "/readyz").status == 200, 20), "the ledger is ready")
 
 
 def submit_bulk(node, rows, wait=30):

@@ -4,7 +4,6 @@
 strace makes each read of that file fail with EIO. With --control, the file is corrupt but readable.
 """
 
-import concurrent.futures
 import os
 
 from common import *
@@ -14,20 +13,7 @@ def reproduce_bug():
     with create_cluster(block_interval="20ms") as cluster:
         ledger = cluster.ledger
         path = os.path.join(ledger.data_directory, "transfers", "0")
-
-        def submit_deposit(index):
-            body = {"id": f"deposit-{index}", "amount_minor": "1"}
-            return wait_until(
-                lambda: cluster.nodes[index % 4].call_api("POST", "/v1/deposits", body, 30).status == 201, 60, 0.2
-            )
-
-        # A file holds 1,024 deposits and credits.
-        with concurrent.futures.ThreadPoolExecutor(24) as pool:
-            require_value(all(pool.map(submit_deposit, range(1030))), "every deposit is executed")
-        require_value(
-            wait_until(lambda: os.path.exists(path) and ledger.call_api("GET", "/readyz").status == 200, 20),
-            "transfers/0",
-        )
+        fill_transfer_file(cluster)
         stop_server(ledger)
         if IS_CONTROL:
             with open(path, "r+b") as transfer_file:

@@ -1,5 +1,5 @@
 # fixed:
-# open: --restore
+# fixed: --restore
 """A ledger that has lost blocks exits and can recover, also at the first start after the upgrade.
 
 Under 0.1.0 (KUPARI_OLD_BINARY), the ledger is backed up, and member 0 then deposits and spends the deposit. Everything is stopped

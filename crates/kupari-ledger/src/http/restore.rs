@@ -18,7 +18,7 @@ use super::MAX_BUFFERED_BYTES;
 use super::access::{AccessControl, Reader, identify_sender, require_reader};
 use super::capacity::Capacity;
 use super::problem::ApiError;
-use super::updates::{MAX_VIEW_BYTES, read_query, read_view};
+use super::updates::{MAX_VIEW_BYTES, read_query, read_unsigned_view, read_view};
 use super::upload::Upload;
 use crate::restore::{Collector, CutSource};
 
@@ -40,6 +40,7 @@ pub(crate) fn create_restore_router(
     Router::new()
         .route("/v1/updates", post(add_follower))
         .route("/v1/cuts", post(add_signed_cut))
+        .route("/v1/view/unsigned", post(add_unsigned_view))
         .route_layer(authorization)
         .route("/v1/view/confirm", post(add_view).route_layer(identification.clone()))
         .route("/v1/transactions", post(add_checkpoint).route_layer(identification))
@@ -73,6 +74,17 @@ async fn add_view(
     let latest = &server.access.membership;
     latest.update(&latest.get().with_roster(&view.governance.roster));
     server.collector.lock().await.add_view(view);
+    Err(ApiError::Restoring)
+}
+
+async fn add_unsigned_view(
+    State(server): State<Arc<RestoreServer>>,
+    Extension(reader): Extension<Reader>,
+    body: Body,
+) -> Result<(), ApiError> {
+    let member = server.access.require_member(reader)?;
+    let view = read_unsigned_view(Upload::new(&server.upload_memory, reader), body).await?;
+    server.collector.lock().await.add_unsigned_view(server.access.membership.get(), member, view);
     Err(ApiError::Restoring)
 }
 

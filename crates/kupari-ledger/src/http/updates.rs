@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::api::{BLOCK_DIGEST_HEADER, MAX_WAIT_MS};
-use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
+use kupari_types::ledger::{LedgerSigned, LedgerView, Lineage, UpdateQuery};
 use kupari_types::{HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -111,6 +111,25 @@ pub(super) async fn confirm_view(
         false => shared.rollback.report_lost_view(view),
     }
     Err(ApiError::RolledBack(block.height))
+}
+
+/// Succeeds if a restore has discarded the block of the unsigned view in `body`.
+pub(super) async fn check_unsigned_view(
+    State(server): ServerState,
+    Extension(reader): Extension<Reader>,
+    body: Body,
+) -> Result<StatusCode, ApiError> {
+    let view = read_unsigned_view(Upload::new(&server.upload_memory, reader), body).await?;
+    let is_discarded = server.confirm_publication().await?.view.has_discarded_view(&view);
+    is_discarded.then_some(StatusCode::NO_CONTENT).ok_or(ApiError::LostBlock(view.height))
+}
+
+/// Reads a view of release 0.1.0. Anyone can invent one, so it may have nothing that later versions have added.
+pub(super) async fn read_unsigned_view(upload: Upload, body: Body) -> Result<LedgerView, ApiError> {
+    let view = decode::<LedgerView>(&upload.read_body(body, MAX_MEMBER_VIEW_BYTES).await?).ok();
+    view.filter(|view| view.lineage == Lineage::default() && view.light.count() == 0).ok_or_else(
+        || ApiError::InvalidRequest("body is not an encoded view of release 0.1.0".to_owned()),
+    )
 }
 
 pub(super) async fn read_query(

@@ -1,12 +1,13 @@
 //! Collects what the members' nodes present to a restore: their latest views, and their cuts.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_contract::{Contract, HeadPool, IncompleteCut};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{BlockId, LedgerView};
-use kupari_types::{AccountId, CutEntry, CutError, MemberSet, Membership};
+use kupari_types::{AccountId, CutEntry, CutError, MemberSet, Membership, Roster};
 
 /// One member may add the heads of this many cuts from each [`CutSource`], which bounds the memory.
 const MAX_CUTS_PER_MEMBER: usize = 8;
@@ -20,7 +21,7 @@ pub(crate) enum CutSource {
     Ledger,
 }
 
-/// The latest known view of one chain. The ledger has signed it, so no member can invent one.
+/// The latest known view of one chain. The ledger has signed it, or f + 1 members vouch for it, so no member can invent one.
 pub(super) struct Chain {
     pub(super) view: LedgerView,
     /// The members that have named a block of this chain.
@@ -32,6 +33,8 @@ pub(crate) struct Collector {
     keys: Arc<SecretKeys>,
     /// There are several only if the ledger has forked.
     pub(super) chains: Vec<Chain>,
+    /// By member, the latest view that release 0.1.0 stored without the ledger's signature.
+    unsigned_views: BTreeMap<AccountId, LedgerView>,
     pub(super) heads: HeadPool,
     head_counts: BTreeMap<(AccountId, CutSource), usize>,
     /// Whether `heads` lacked an accepted head at the latest [`Collector::check_heads`].
@@ -44,6 +47,7 @@ impl Collector {
             account_count: membership.registry.account_count(),
             keys,
             chains: Vec::new(),
+            unsigned_views: BTreeMap::new(),
             heads: HeadPool::new(membership),
             head_counts: BTreeMap::new(),
             needs_heads: true,
@@ -75,6 +79,29 @@ impl Collector {
         match self.chains.iter_mut().find(|chain| view.contains_block(chain.view.get_block_id())) {
             Some(chain) => chain.view = view,
             None => self.chains.push(Chain { view, followers: MemberSet::default() }),
+        }
+    }
+
+    /// Takes the unsigned `view` of `member`. Once f + 1 members have its state, one of them is honest. That state
+    /// then counts, at a height and a time that an honest member's view has reached.
+    pub(crate) fn add_unsigned_view(
+        &mut self,
+        membership: &Membership,
+        member: AccountId,
+        view: LedgerView,
+    ) {
+        // The ledger has signed every view since the first change of the roster, and former members' keys prove nothing.
+        if **membership.roster() != Roster::default() || !membership.committee.contains(member) {
+            return;
+        }
+        self.unsigned_views.insert(member, view);
+        let views = self.unsigned_views.values();
+        let mut views =
+            Vec::from_iter(views.filter(|it| it.has_same_state(&self.unsigned_views[&member])));
+        views.sort_by_key(|view| Reverse(view.height));
+        if let Some(latest @ [.., lowest]) = views.get(..=membership.committee.fault_tolerance()) {
+            let time_ms = latest.iter().map(|view| view.time_ms).fold(u64::MAX, u64::min);
+            self.add_view(LedgerView { time_ms, ..LedgerView::clone(lowest) });
         }
     }
 

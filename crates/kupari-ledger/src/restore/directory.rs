@@ -58,7 +58,7 @@ pub(super) fn read_intact_transfers(
 }
 
 /// Executes one block of `contract` in a new run, and makes it the base of the chain in `storage`.
-pub(super) fn commit_base_block(
+pub(crate) fn commit_base_block(
     storage: &mut Storage,
     (membership, keys): (&Membership, &SecretKeys),
     contract: &mut Contract,

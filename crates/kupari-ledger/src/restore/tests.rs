@@ -194,3 +194,23 @@ fn fork_is_refused_and_never_merged() {
     assert_eq!(empty.restore(views, DISCARD_FORKS).unwrap().discarded_block_count, 2);
     assert_eq!(empty.execute_credits(0..2).accounts[0].wallet, 2);
 }
+
+#[test]
+fn unsigned_view_counts_only_as_far_as_an_honest_member_must_have_it() {
+    let directory = Directory::new();
+    let (membership, mut collector) =
+        (&directory.membership, directory.open().create_collector().unwrap());
+    let genesis = LedgerView::from_genesis(membership);
+    let create_view = |height, time_ms| LedgerView { height, time_ms, ..genesis.clone() };
+    for (member, view, expected) in [
+        (0, create_view(7, 70), (0, 0)),
+        (3, LedgerView { forfeited: 1, ..create_view(7, 70) }, (0, 0)),
+        (3, create_view(6, u64::MAX), (6, 70)),
+        (3, create_view(99, 990), (7, 70)),
+        (1, create_view(8, 80), (8, 80)),
+    ] {
+        collector.add_unsigned_view(membership, AccountId(member), view);
+        let latest = &collector.find_main_chain().unwrap().view;
+        assert_eq!((latest.height, latest.time_ms, latest.forfeited), (expected.0, expected.1, 0));
+    }
+}

@@ -124,6 +124,8 @@ impl<D: Disk, L: Link> Primary<D, L> {
     }
 
     pub(super) fn restart_checks(&mut self) {
+        // A new base may have dropped a lost file.
+        self.repairs.lost.retain(|name| self.catalog.contains_key(name));
         self.repairs.unchecked = self.list_files();
         self.repairs.unscrubbed = self.list_files();
         self.repairs.is_first_pass = true;
@@ -149,16 +151,19 @@ impl<D: Disk, L: Link> Primary<D, L> {
         name: FileName,
         digest: Digest,
     ) -> Result<Vec<u8>, Error> {
+        let contents = self.download_unverified_file(name)?;
+        contents.filter(|contents| compute_file_digest(contents) == digest).ok_or_else(|| {
+            if is_permanent(name) && self.repairs.lost.insert(name) {
+                tracing::error!("{}", Error::LostFile(name));
+            }
+            Error::LostFile(name)
+        })
+    }
+
+    /// Returns what the mirror has under `name`, in the current session.
+    pub fn download_unverified_file(&mut self, name: FileName) -> Result<Option<Vec<u8>>, Error> {
         match self.send_request(&Request::ReadFile(name))? {
-            Response::File(Some(contents)) if compute_file_digest(&contents) == digest => {
-                Ok(contents)
-            }
-            Response::File(_) => {
-                if is_permanent(name) && self.repairs.lost.insert(name) {
-                    tracing::error!("{}", Error::LostFile(name));
-                }
-                Err(Error::LostFile(name))
-            }
+            Response::File(contents) => Ok(contents),
             _ => Err(self.reject_response()),
         }
     }

@@ -111,6 +111,9 @@ impl Follower {
                 }
             };
             let is_cut_required = has_problem_code(&answer, Problem::CUT_REQUIRED);
+            if is_cut_required || has_problem_code(&answer, Problem::RESTORING) {
+                drop(inputs.send(Input::LedgerLink(LedgerLinkEvent::Restoring)).await);
+            }
             if let Some(cut) = self.cut.as_ref().filter(|_| is_cut_required) {
                 // A restore answers with an error, and asks again if it still needs the cut.
                 drop(self.client.present_cut(cut).await);
@@ -209,10 +212,13 @@ impl Follower {
         if has_problem_code(&result, Problem::UNAUTHORIZED) {
             self.present_view(latest).await?;
         }
-        if !has_problem_code(&result, Problem::UNKNOWN_BLOCK) || latest.signature.is_none() {
+        if !has_problem_code(&result, Problem::UNKNOWN_BLOCK) {
+            return result;
+        } else if latest.signature.is_some() {
+            self.present_view(latest).await?;
+        } else if self.client.present_unsigned_view(&latest.view).await.is_err() {
             return result;
         }
-        self.present_view(latest).await?;
         // The ledger has not stopped, so a restore has discarded that block.
         let query = UpdateQuery { after: BlockId::default(), has_view: false, wait_ms: 0, ..query };
         self.client.fetch_update(&query, None).await

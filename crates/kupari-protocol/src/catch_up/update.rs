@@ -101,6 +101,11 @@ impl PendingUpdate {
         chain: &mut Chain,
         peer: AccountId,
     ) -> Result<ControlFlow<CutChange, Self>, InvalidData> {
+        // The restore may discard any later block of the lost chain than those that the nodes have presented.
+        let restore_epoch = step.state().ledger().lineage.get_restore_epoch();
+        self.ledger_update.take_if(|update| {
+            chain.is_restore_pending && update.view.lineage.get_restore_epoch() <= restore_epoch
+        });
         if let Some(update) = &self.ledger_update {
             let roster = &update.view.governance.roster;
             chain.verifier.update_membership(&step.membership.with_roster(roster));

@@ -18,6 +18,8 @@ pub enum LedgerLinkEvent {
     SubmissionQueued,
     /// A restore of the ledger may lack heads that this node holds.
     CutRequired,
+    /// The ledger is being restored.
+    Restoring,
     /// A restore has discarded the member's block. The restored chain has a new block with this roster.
     ViewDiscarded(Arc<Roster>),
 }
