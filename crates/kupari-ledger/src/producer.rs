@@ -438,7 +438,9 @@ impl Producer {
             (&*self.shared, &mut self.chain);
         let transfer_count = contract.transfers().len();
         contract.set_supported_version(self.shared.store.common_version.load(Ordering::Relaxed));
-        contract.set_time_confirmed(self.shared.lock_clock().has_heard_majority());
+        // A devnet's processes share one clock.
+        let is_devnet = membership.get().config.genesis().is_devnet();
+        contract.set_time_confirmed(is_devnet || self.shared.lock_clock().has_heard_majority());
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
         let block = encode(&LedgerSigned::sign(membership.get(), &**keys, executed.block.clone()));
