@@ -1,6 +1,6 @@
 //! The block loop: select, execute, commit, and only then publish.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -39,6 +39,9 @@ pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
 /// How long a request waits for the mirror.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The blocks, besides a challenge window, in which a former member's nodes fetch the statement of its bond's return.
+const LAST_STATEMENT_BLOCK_COUNT: u64 = 64;
+
 /// Nearly all nodes have one of the latest few blocks, or none.
 const MAX_ENCODED_UPDATE_COUNT: usize = 8;
 /// What follows the view in an answer without heads: the tag of `None`, and no extension.
@@ -65,7 +68,8 @@ pub(crate) struct Publication {
     /// The latest answers to an [`UpdateQuery`] without `head_indexes`, oldest first.
     encoded_updates: Mutex<VecDeque<(ViewBase, Arc<SharedBody>)>>,
     pub(crate) accounts_json: Bytes,
-    pub(crate) former_members: MemberSet,
+    /// By former member, the last block that its nodes may fetch.
+    pub(crate) former_members: BTreeMap<AccountId, u64>,
     pub(crate) deposits: DepositIndex,
     pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
@@ -95,8 +99,17 @@ impl Publication {
         let mut incoming = previous.map(|previous| previous.incoming.clone()).unwrap_or_default();
         incoming.update(contract.accepted_cut());
         membership.registry.light().insert_all(&view.light);
+        let window = membership.config.genesis().parameters.challenge_window_blocks;
+        let get_last_height = |member| match previous {
+            Some(previous) => previous.former_members.get(&member).copied().unwrap_or(
+                view.height.saturating_add(window).saturating_add(LAST_STATEMENT_BLOCK_COUNT),
+            ),
+            None => 0,
+        };
+        let former_members = view.list_former_members(membership);
+        let former_members = former_members.iter().map(|it| (it, get_last_height(it))).collect();
         Ok(Arc::new(Self {
-            former_members: view.list_former_members(membership),
+            former_members,
             deposits,
             incoming,
             encoded_view: OnceLock::new(),

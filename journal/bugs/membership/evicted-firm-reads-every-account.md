@@ -9,6 +9,8 @@
 **Fix.** `LedgerView::list_former_members` names the firms whose bond is returned or slashed, and whose key counts in no bonded epoch. A slashed firm never gets the roster's mark of a returned bond, so the roster alone does not suffice.
 The ledger shows such a firm only its own account, and nodes add it to their deny list. `kupari ledger accounts` prints that account, so the firm can still see what it may redeem.
 
+The first version cut its nodes off at once, so they never got the statement of the bond's return. They now follow the ledger for one more challenge window and 64 blocks.
+
 A redacted view was rejected: the ledger would sign a state that it never had, and the firm could relay it.
 
 **Cost.** A former member's nodes stop following the ledger, so they get no receipt of a later payment, and cannot prove a settlement any more. They also return no ids to a counterparty that has lost its disks. The manual already let them stop a closing window earlier.

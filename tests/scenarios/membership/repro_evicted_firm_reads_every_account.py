@@ -3,14 +3,14 @@
 """Only the members, the issuer and the operator can read the ledger (docs/ledger.md, "Running it", and docs/limits.md).
 
 The members evict m4, and its bond returns. m0 then pays m1, and m4 runs `kupari ledger accounts`, which must show only m4.
-With --running, m4's node keeps running, and must lose its access to the ledger and its links to the members.
+With --running, m4's node keeps running, and must get the statement of that return. It must then have no access to the ledger, and no link.
 """
 
 from support.founded_network import *
 
 
 def reproduce_bug():
-    with Network((1, 1, 1, 1, 1), closing_window="6s", settlement_interval="1s") as network:
+    with Network((1, 1, 1, 1, 1), block_ms=250, closing_window="6s", settlement_interval="1s") as network:
         former_member = network[4]
         network.cast_votes([network[index] for index in range(4)], "evict", "m4")
         require_value(
@@ -49,8 +49,11 @@ def check_running_node(node):
         connected_count = (status.get("member_status") or {}).get("connected_member_count")
         return "has left the network" in str(status.get("settlement_stall")) and connected_count == 0
 
-    if not wait_until(is_excluded, 30):
+    if not wait_until(is_excluded, 90):
         return f"the node of an evicted firm without a bond still gets blocks or batches: {node.get_status()}"
+    statements = node.call_api("GET", "/v1/statements")[1]["data"]
+    if all(statement["bond_minor"] != "0" for statement in statements):
+        return f"no statement shows the return of the bond: {statements}"
 
 
 run_reproduction(reproduce_bug)
