@@ -3,7 +3,7 @@
 import { execFile } from "node:child_process";
 import { createHash, randomUUID } from "node:crypto";
 import { existsSync } from "node:fs";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -44,6 +44,14 @@ export class Devnet {
    */
   runCommand(command, ...values) {
     return runKupari(...command.split(" "), ...values, "--directory", this.directory);
+  }
+
+  /** Leaves the ids of member 0's payments only at their payees, from its next start. */
+  async disableReceiptBackup() {
+    for (const { config_file } of this.#members[0]?.nodes ?? []) {
+      const config = await readFile(config_file, "utf8");
+      await writeFile(config_file, `receipt_backup_count = 0\n${config}`);
+    }
   }
 
   /** Returns a node of a member, and that member's token. */

@@ -19,6 +19,8 @@ devnet.memberCount = 7;
 testSignedIn("a rollback is reported although it invalidates the feed's cursor", async (page) => {
   await devnet.runCommand("pay --member 0 --payee member-2 --amount 1 --invoice BEFORE-1");
   await page.getByText("BEFORE-1").waitFor();
+  // The later tests need ids that only a stopped payee can return.
+  await devnet.disableReceiptBackup();
   await devnet.runCommand("devnet wipe --node 0");
   await devnet.runCommand("devnet up");
   await page.locator("#notices").getByText("Your servers lost their latest records").waitFor();

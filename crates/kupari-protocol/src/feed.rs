@@ -25,7 +25,7 @@ use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
 use crate::feed::receipt_backup::{
-    BackupReplica, CopyStore, ReceiptAcknowledger, ReceiptBackup, ReceiptReplicator,
+    BackupReplica, CopyStore, ReceiptAcknowledger, ReceiptBackup, ReceiptReplicator, SegmentSender,
 };
 use crate::feed::row_fetcher::RowFetcher;
 use crate::feed::statements::StatementKeeper;
@@ -45,6 +45,7 @@ pub(crate) struct Feed {
     pub receipt_replicator: ReceiptReplicator,
     pub receipt_acknowledger: ReceiptAcknowledger,
     pub copy_store: CopyStore,
+    pub segment_sender: SegmentSender,
     pub path_fetcher: PathFetcher,
 }
 
@@ -63,6 +64,7 @@ impl Feed {
             receipt_replicator: ReceiptReplicator::new(step),
             receipt_acknowledger: ReceiptAcknowledger::default(),
             copy_store: CopyStore::default(),
+            segment_sender: SegmentSender::default(),
             path_fetcher: PathFetcher::default(),
         }
     }

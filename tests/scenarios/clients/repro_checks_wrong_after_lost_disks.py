@@ -11,7 +11,7 @@ from support.clients import *
 
 
 def reproduce_bug():
-    with Cluster(member_count=7, options=FAST_BLOCKS + ("--replicas", "1")) as cluster:
+    with Cluster(member_count=7, options=FAST_BLOCKS + ("--replicas", "1")).disable_receipt_backup() as cluster:
         payer, offline_payee = cluster.members[0][0], cluster.members[2][0]
         recovered = {"id": "first", "payee": "member-1", "amount_minor": "1000", "metadata": {"cost_centre": "7"}}
         forgotten = {"id": "second", "payee": "member-2", "amount_minor": "2000", "invoice": "INV-2"}

@@ -24,7 +24,7 @@ ROW = {"id": "invoice", "payee": "member-2", "amount_minor": "700", "invoice": "
 
 
 def reproduce_fault():
-    with Cluster(member_count=7, options=["--block-interval", "500ms"]) as cluster:
+    with Cluster(member_count=7, options=["--block-interval", "500ms"]).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         node, faults = cluster.members[0][0], []
         backup_directory = create_backup(cluster, node)

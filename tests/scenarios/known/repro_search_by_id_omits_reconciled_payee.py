@@ -7,7 +7,7 @@ from support.prelude import *
 
 
 def reproduce_bug():
-    with create_cluster(member_count=7) as cluster:
+    with create_cluster(member_count=7).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         payer, payee = cluster.nodes[:2]
         submit_saved_payment(payer, "paid", "member-1", 700, invoice="paid")

@@ -9,7 +9,8 @@ from support.operator_cluster import *
 
 
 def reproduce_fault():
-    with Cluster(member_count=7, options=["--block-interval", "500ms", "--replicas", "1"]) as cluster:
+    options = ["--block-interval", "500ms", "--replicas", "1"]
+    with Cluster(member_count=7, options=options).disable_receipt_backup() as cluster:
         cluster.expects_lost_ids = True
         payer, payee = cluster.members[0][0], cluster.members[1][0]
         backup_directories = [create_backup(cluster, node) for node in (payer, payee)]

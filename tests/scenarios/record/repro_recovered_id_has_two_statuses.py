@@ -16,7 +16,8 @@ SPELLINGS = [unicodedata.normalize(form, "lähetys-1") for form in ("NFC", "NFD"
 
 
 def reproduce_bug(is_control):
-    with Cluster([10**6] * 7, [2] * 7, ["--block-interval", "500ms"], has_proxies=False) as cluster:
+    options, settings = ["--block-interval", "500ms"], "receipt_backup_count = 0\n"
+    with Cluster([10**6] * 7, [2] * 7, options, has_proxies=False, settings=settings) as cluster:
         node = cluster.members[0][0]
         rows = [{"id": it, "payee": "member-1", "amount_minor": "500"} for it in (SPELLINGS[0], "other")]
         results = node.call_api("POST", "/v1/payments/bulk?wait=9s", {"payments": rows}).body["data"]

@@ -13,7 +13,9 @@ AMOUNT = 90000
 
 
 def reproduce_bug(is_control):
-    with Cluster([10**7] * 6, [3, 2, 2, 2, 2, 2], ["--block-interval", "500ms"], has_proxies=False) as cluster:
+    # The payee has the only copy of the first refund.
+    options, settings = ["--block-interval", "500ms"], "receipt_backup_count = 0\n"
+    with Cluster([10**7] * 6, [3, 2, 2, 2, 2, 2], options, has_proxies=False, settings=settings) as cluster:
         nodes, customer_nodes, backup_directory = (
             cluster.members[0],
             cluster.members[1],

@@ -8,7 +8,9 @@ use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
 use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
 use crate::history::ReceiptCopy;
-use crate::message::{CopyPage, MAX_COPY_COUNT, MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery};
+use crate::message::{
+    CopyPage, EncryptedSegment, MAX_COPY_COUNT, MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery,
+};
 use crate::scheduler::Class::{Bundles, Control, Repair};
 use crate::scheduler::Traffic;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -81,7 +83,11 @@ define_tagged_enum! {
         ReceiptCopiesAck(u64) = 133,
         /// Says that the sender's quota for the receiver has no room for the `StoreReceiptCopies` with this nonce.
         ReceiptCopiesRefusal(u64) = 130,
-        /// Asks for the sender's stored receipts, by payee and from a sequence number.
+        /// Asks a successor to extend its copy of the sender's saved batches, or only for the end of that copy.
+        AppendSegment(Option<EncryptedSegment>) = 128,
+        /// Answers an `AppendSegment` with the sequence number at which the copy ends.
+        SegmentAck(u64) = 129,
+        /// Asks for the sender's stored receipts, by payee and from a sequence number. The sender as a payee selects its segments.
         ReceiptCopyQuery(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_MEMBER_COUNT>")] Vec<(AccountId, u64)>) = 134,
         /// Answers a `ReceiptCopyQuery` for its first payees.
         ReceiptCopyPages(#[borsh(deserialize_with = "decode_bounded_list::<_, MAX_MEMBER_COUNT>")] Vec<CopyPage>) = 135,
@@ -114,6 +120,8 @@ impl MessageLimits for FeedMessage {
             Self::StoreReceiptCopies { .. } => ("store_receipt_copies", Bundles, LIFETIME_MS),
             Self::ReceiptCopiesAck(_) => ("receipt_copies_ack", Control, LIFETIME_MS),
             Self::ReceiptCopiesRefusal(_) => ("receipt_copies_refusal", Control, LIFETIME_MS),
+            Self::AppendSegment(_) => ("append_segment", Repair, LIFETIME_MS),
+            Self::SegmentAck(_) => ("segment_ack", Control, LIFETIME_MS),
             Self::ReceiptCopyQuery(_) => ("receipt_copy_query", Control, LIFETIME_MS),
             Self::ReceiptCopyPages(_) => ("receipt_copy_pages", Repair, LIFETIME_MS),
             Self::SealQuery { .. } => ("seal_query", Control, LIFETIME_MS),
@@ -138,11 +146,14 @@ impl MessageLimits for FeedMessage {
             Self::ReceiptBackupQuery | Self::SealQuery { .. } | Self::AncestorQuery(_) => {
                 (0, Paced)
             }
-            Self::ReceiptAck { .. } | Self::ReceiptCopiesAck(_) | Self::ReceiptCopiesRefusal(_) => {
-                (0, Linear)
-            }
+            Self::ReceiptAck { .. }
+            | Self::ReceiptCopiesAck(_)
+            | Self::ReceiptCopiesRefusal(_)
+            | Self::SegmentAck(_) => (0, Linear),
             // Stored within the sender's quota.
-            Self::StoreReceiptCopies { .. } => (MAX_PEER_MESSAGE_BYTES, Linear),
+            Self::StoreReceiptCopies { .. } | Self::AppendSegment(_) => {
+                (MAX_PEER_MESSAGE_BYTES, Linear)
+            }
             Self::ReceiptCopyQuery(_) => (12 * MAX_MEMBER_COUNT, Paced),
             // Dropped unless asked for.
             Self::ReceiptCopyPages(_) => (MAX_PEER_MESSAGE_BYTES, Linear),

@@ -65,6 +65,8 @@ define_tagged_enum! {
         StoreReceiptCopies { payer: AccountId, copies: Vec<ReceiptCopy>, quota: CopyQuota } = 134,
         /// Sets what is left of the quota for the copies that the member sends.
         SetCopyQuota(CopyQuota) = 135,
+        /// Adds a segment of the saved batches of `copy.payee` to the history, and sets what is left of its quota.
+        AppendSegment { copy: ReceiptCopy, quota: CopyQuota } = 133,
     }
 }
 
@@ -148,6 +150,7 @@ impl MemberState {
             FeedRecord::StoreReceiptCopies { payer, copies, quota } => {
                 self.store_receipt_copies(*payer, copies, *quota, history)
             }
+            FeedRecord::AppendSegment { copy, quota } => self.append_segment(copy, *quota, history),
             &FeedRecord::SetCopyQuota(quota) => self.feed.receipt_copies.own_quota = quota,
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
         }

@@ -8,10 +8,10 @@ use kupari_types::AccountId;
 
 use super::{HistoryBody, HistoryStore};
 
-/// One block of a saved receipt, which only its payer can read or create.
+/// One block of a saved receipt, or a segment of saved batches, which only its payer can read or create.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiptCopy {
-    /// The receipt's payee, which every endorser has seen.
+    /// The receipt's payee, which every endorser has seen. For a segment it is the payer.
     pub payee: AccountId,
     /// The sequence number after its last payment.
     pub next_sequence: u64,

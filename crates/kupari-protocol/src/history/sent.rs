@@ -129,6 +129,24 @@ impl SentBatch {
         entries
     }
 
+    /// Returns whether [`Self::create_receipts`] accepts this batch of format 3, which a thief of the node key may have created.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let (header, payments) = (&self.certified.header, &self.payments);
+        let mut amounts = payments.iter().map(|payment| payment.request.amount);
+        let has_rows = || match &self.rows {
+            SentRows::Totals(totals) => {
+                payments.len() == header.sequence_count as usize
+                    && totals.len() == self.iter_rows().count()
+            }
+            SentRows::Paths(_) => true,
+        };
+        header.first_sequence < u64::MAX / 2
+            && (1..=MAX_WHOLE_PAYMENTS).contains(&payments.len())
+            && payments.is_sorted_by_key(|payment| payment.request.payee)
+            && amounts.try_fold(0, u64::checked_add).is_some()
+            && has_rows()
+    }
+
     /// Returns the sequence numbers of the payments.
     pub fn get_sequences(&self) -> Range<u64> {
         let header = &self.certified.header;

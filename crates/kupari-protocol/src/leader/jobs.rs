@@ -184,6 +184,10 @@ impl JobQueue {
         self.busy_until_ms = self.busy_until_ms.max(until_ms);
     }
 
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms
+    }
+
     pub fn push(&mut self, peer: AccountId, job: Job) {
         let new = QueuedJob { slot: job.get_slot(peer), byte_count: job.get_byte_count(), job };
         if !matches!(new.job, Job::CatchUp(CatchUpJob::ContinueUpdate(_))) {
@@ -227,8 +231,7 @@ impl JobQueue {
 
     /// Charges `peer` for an answer of `byte_count` to the request that was just removed.
     fn charge_answer(&mut self, now_ms: u64, peer: AccountId, byte_count: usize) {
-        let is_spare_scarce =
-            now_ms < self.busy_until_ms && self.answer_bytes.is_in_debt(now_ms, peer);
+        let is_spare_scarce = self.is_busy(now_ms) && self.answer_bytes.is_in_debt(now_ms, peer);
         let factor = if is_spare_scarce { BUSY_COST_FACTOR } else { 1 };
         self.answer_bytes.charge_units(
             now_ms,

@@ -172,7 +172,8 @@ impl Step {
         self.now_ms() + self.tuning.accept_delay_ms
     }
 
-    fn record_by(&mut self, record: Record, deadline_ms: u64) {
+    /// Like [`Step::record_lazily`], until `deadline_ms`.
+    pub fn record_by(&mut self, record: Record, deadline_ms: u64) {
         let time_ms = self.get_timestamp_ms();
         let has_event = self
             .working

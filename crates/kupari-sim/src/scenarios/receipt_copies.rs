@@ -5,19 +5,20 @@ use std::rc::Rc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{HoldReason, PaymentStatus, WaitingOn};
+use kupari_protocol::history::{HistoryStore, ReceiptCopy};
 use kupari_protocol::message::FeedMessage;
 use kupari_types::AccountId;
 
-use super::{create_config, start_network};
+use super::{BYZANTINE, create_config, start_network};
 use crate::Config;
 use crate::disk::DiskImage;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYER: AccountId = AccountId(0);
+pub(super) const PAYER: AccountId = AccountId(0);
 const PAYEE: AccountId = AccountId(1);
 
-fn create_single_node_config(member_count: usize) -> Config {
+pub(super) fn create_single_node_config(member_count: usize) -> Config {
     let mut config = create_config(member_count, 0);
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     config.parameters.closing_window_blocks = 10_000;
@@ -41,7 +42,7 @@ impl Simulation {
     }
 
     /// Wipes [`PAYER`], and waits until it has the ids of its payments again.
-    fn wipe_payer_and_recover_ids(&mut self) -> Outcome {
+    pub(super) fn wipe_payer_and_recover_ids(&mut self) -> Outcome {
         self.restore_member(PAYER, DiskImage::default())?;
         self.wait_for_payer_ids()
     }
@@ -231,4 +232,26 @@ fn id_of_a_withdrawal_survives_a_disk_loss() -> Outcome {
     simulation.wipe_payer_and_recover_ids()?;
     simulation.pay_and_wait(PAYER, ledger)?;
     simulation.finish()
+}
+
+#[test]
+#[should_panic(expected = "copies of payments that were never made")]
+fn member_without_payments_stores_no_copies_at_others() {
+    const COPY_BYTES: usize = 1 << 20;
+    let mut simulation = start_network(create_config(4, 1)).unwrap();
+    let get_history_bytes = |simulation: &mut Simulation| {
+        let host = simulation.find_leader(PAYEE).unwrap();
+        simulation.hosts[host].process.as_mut().unwrap().node.history_mut().get_end().offset
+    };
+    let earlier_bytes = get_history_bytes(&mut simulation);
+    let ciphertext = vec![0; COPY_BYTES].into();
+    let copies = vec![ReceiptCopy { payee: AccountId(2), next_sequence: 2, ciphertext }];
+    let message = FeedMessage::StoreReceiptCopies { nonce: 0, copies };
+    simulation.send_as_member(BYZANTINE, &[PAYEE], message.into());
+    simulation.run_for(3_000).unwrap();
+    let added_bytes = get_history_bytes(&mut simulation) - earlier_bytes;
+    assert!(
+        added_bytes < COPY_BYTES as u64,
+        "the history has {added_bytes} bytes of copies of payments that were never made"
+    );
 }

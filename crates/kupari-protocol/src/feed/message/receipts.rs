@@ -1,6 +1,7 @@
 //! What members keep of each other's payments: receipts, and failed ids.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use kupari_types::encoding::decode_bounded_list;
 use kupari_types::{AccountId, Receipt};
 
@@ -44,6 +45,17 @@ pub struct CopyPage {
     /// In sequence order. Empty only if the sender has none.
     #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_COPY_COUNT>")]
     pub copies: Vec<ReceiptCopy>,
+}
+
+/// Consecutive saved batches, which only their payer can read or create.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EncryptedSegment {
+    /// The end of the copy that it continues.
+    pub first_sequence: u64,
+    /// The sequence number after its last payment.
+    pub next_sequence: u64,
+    /// The batches.
+    pub ciphertext: Bytes,
 }
 
 #[cfg(test)]

@@ -1,18 +1,24 @@
 //! Encrypts backed-up receipts, so that only their payer can read or create one.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Digest, Domain};
 use rand::RngExt;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
-use super::BackupItem;
 use crate::step::Step;
 
 /// Separates these keys from the other hashes of the member's secret. No id has this length.
 const KEY_LABEL: u32 = u32::MAX - 1;
 
 type Salt = [u8; 16];
+
+/// What the member stores at others.
+pub(super) trait BackupPlaintext: BorshSerialize + BorshDeserialize {
+    /// Differs between the types, so that a holder cannot return a ciphertext of one as another.
+    const ASSOCIATED_DATA: &[u8];
+}
 
 /// A key encrypts one item, so its nonce is constant.
 fn derive_key(secret: &Digest, salt: &Salt) -> (LessSafeKey, Nonce) {
@@ -22,24 +28,28 @@ fn derive_key(secret: &Digest, salt: &Salt) -> (LessSafeKey, Nonce) {
 }
 
 /// Returns the ciphertext, its tag and the salt.
-pub(super) fn encrypt_item(step: &mut Step, item: &BackupItem) -> Bytes {
+pub(super) fn encrypt_item<T: BackupPlaintext>(step: &mut Step, item: &T) -> Bytes {
     let mut bytes = encode(item);
     // A process that is resumed from a memory snapshot repeats its random numbers.
     let secret = *step.secrets.last().expect("a key has a secret");
     let seed = (secret, KEY_LABEL - 1, step.rng.random::<Salt>(), &bytes);
     let salt: Salt = Digest::compute(Domain::MemberSecret, &seed).0.as_chunks().0[0];
     let (key, nonce) = derive_key(&secret, &salt);
-    key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
+    key.seal_in_place_append_tag(nonce, Aad::from(T::ASSOCIATED_DATA), &mut bytes)
         .expect("a receipt is far below the cipher's limit of 256 GiB");
     bytes.extend(salt);
     bytes.into()
 }
 
 /// Returns `None` unless this member encrypted `bytes`, with its present node key or an earlier one.
-pub(super) fn decrypt_item(step: &Step, bytes: &[u8]) -> Option<BackupItem> {
+pub(super) fn decrypt_item<T: BackupPlaintext>(step: &Step, bytes: &[u8]) -> Option<T> {
     let (ciphertext, salt) = bytes.split_last_chunk()?;
     step.secrets.iter().rev().find_map(|secret| {
         let (key, nonce) = derive_key(secret, salt);
-        decode(key.open_in_place(nonce, Aad::empty(), &mut ciphertext.to_vec()).ok()?).ok()
+        decode(
+            key.open_in_place(nonce, Aad::from(T::ASSOCIATED_DATA), &mut ciphertext.to_vec())
+                .ok()?,
+        )
+        .ok()
     })
 }

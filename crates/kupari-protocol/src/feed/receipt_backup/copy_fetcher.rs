@@ -1,14 +1,17 @@
 //! Pages through the copies of the member's receipts at every other member, after a loss of its disks.
 //!
 //! The copies may exceed the memory. So a member is asked for more of one payee's only once the recovery
-//! has passed those that it has sent.
+//! has passed those that it has sent. Segments have the member itself as their payee. Of each, the recovery
+//! takes at once what continues the history, and drops the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, MAX_MEMBER_COUNT};
 
-use super::BackupItem;
 use super::cipher::decrypt_item;
+use super::segment::{SEGMENT_BYTES, Segment};
+use super::{BackupBody, BackupItem};
+use crate::history::ReceiptCopy;
 use crate::message::Direction::Outgoing;
 use crate::message::{CopyPage, FeedMessage};
 use crate::step::Step;
@@ -47,7 +50,13 @@ fn get_covered_sequence(step: &Step, payee: AccountId) -> u64 {
 impl CopyFetcher {
     /// `payees` are those whose payments the history lacks.
     pub fn advance(&mut self, step: &mut Step, payees: &[AccountId]) {
-        for &payee in payees.iter().filter(|&&payee| self.payees.insert(payee)) {
+        let segment_sequence = payees.iter().map(|&payee| get_covered_sequence(step, payee)).min();
+        // Until the recovery ends, the cut may lack a batch, and no receipt is recorded.
+        let segment_payee = step.state().recovery().is_none().then_some(step.member);
+        for payee in payees.iter().copied().chain(segment_payee) {
+            if !self.payees.insert(payee) {
+                continue;
+            }
             for (peer, _) in step.membership.registry.iter_firms().filter(|it| it.0 != step.member)
             {
                 self.holders.entry(peer).or_default().scans.insert(payee, Scan::default());
@@ -60,10 +69,15 @@ impl CopyFetcher {
                 && !step.is_backlogged();
             let mut query = Vec::new();
             for (&payee, scan) in &mut holder.scans {
-                let from_sequence = get_covered_sequence(step, payee);
-                if scan.next_sequence <= from_sequence && payees.binary_search(&payee).is_ok() {
+                let from_sequence = match payee == step.member {
+                    true => segment_sequence.map(|it| it.max(scan.next_sequence)),
+                    false => {
+                        payees.binary_search(&payee).ok().map(|_| get_covered_sequence(step, payee))
+                    }
+                };
+                if let Some(from_sequence) = from_sequence.filter(|&it| scan.next_sequence <= it) {
                     scan.due_ms.get_or_insert(now_ms);
-                    if is_due {
+                    if is_due && query.len() < MAX_MEMBER_COUNT {
                         // A repeated query keeps its sequence number, so that a slow answer is of use.
                         query.push((payee, *scan.queried_sequence.get_or_insert(from_sequence)));
                     }
@@ -104,13 +118,22 @@ impl CopyFetcher {
                 holder.next_query_ms = 0;
                 continue;
             };
-            let valid_items = copies.iter().filter_map(|copy| decrypt_item(step, &copy.ciphertext));
-            let count = items.len();
-            items.extend(
-                valid_items.filter(|item| item.payee == payee && item.ends_after(from_sequence)),
-            );
             (scan.next_sequence, scan.queried_sequence) = (last.next_sequence, None);
-            if items.len() > count {
+            let has_progress = if payee == step.member {
+                let next_sequence = expand_segments(step, &copies, from_sequence, &mut items);
+                scan.next_sequence = scan.next_sequence.max(next_sequence);
+                next_sequence > from_sequence
+            } else {
+                let valid_items =
+                    copies.iter().filter_map(|it| decrypt_item::<BackupItem>(step, &it.ciphertext));
+                let count = items.len();
+                items.extend(
+                    valid_items
+                        .filter(|item| item.payee == payee && item.ends_after(from_sequence)),
+                );
+                items.len() > count
+            };
+            if has_progress {
                 (scan.due_ms, holder.next_query_ms) = (None, 0);
             }
         }
@@ -125,13 +148,37 @@ impl CopyFetcher {
     ) -> impl Iterator<Item = (AccountId, u64)> {
         let (covered_sequence, now_ms) = (get_covered_sequence(step, payee), step.now_ms());
         self.holders.iter().filter_map(move |(&peer, holder)| {
-            let scan =
-                holder.scans.get(&payee).filter(|it| it.next_sequence <= covered_sequence)?;
-            Some((peer, scan.due_ms.unwrap_or(now_ms)))
+            let scan = holder.scans.get(&payee).filter(|it| it.next_sequence <= covered_sequence);
+            let scans = scan.into_iter().chain(holder.scans.get(&step.member));
+            Some((peer, scans.map(|scan| scan.due_ms.unwrap_or(now_ms)).max()?))
         })
     }
 
-    pub fn has_started(&self, payee: AccountId) -> bool {
-        self.payees.contains(&payee)
+    pub fn has_started(&self, step: &Step, payee: AccountId) -> bool {
+        self.payees.contains(&payee) && self.payees.contains(&step.member)
     }
+}
+
+/// Adds the needed receipts in the valid segments among `copies` to `items`. Returns the end of those segments.
+fn expand_segments(
+    step: &Step,
+    copies: &[ReceiptCopy],
+    from_sequence: u64,
+    items: &mut Vec<BackupItem>,
+) -> u64 {
+    let (mut next_sequence, mut totals, mut byte_count) = (from_sequence, BTreeMap::new(), 0);
+    for copy in copies {
+        // An honest page ends with the segment at which it reaches this size.
+        if byte_count >= SEGMENT_BYTES {
+            break;
+        }
+        byte_count += copy.ciphertext.len();
+        let Some(segment) = decrypt_item::<Segment>(step, &copy.ciphertext) else { continue };
+        next_sequence = next_sequence.max(segment.next_sequence);
+        for receipt in segment.select_receipts(step.state(), step.member, &mut totals) {
+            let (payee, total_before) = (receipt.payee, receipt.get_total_before().unwrap_or(0));
+            items.push(BackupItem { payee, total_before, body: BackupBody::Saved(receipt) });
+        }
+    }
+    next_sequence
 }

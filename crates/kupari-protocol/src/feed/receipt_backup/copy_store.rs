@@ -1,16 +1,19 @@
-//! Stores other payers' encrypted receipts in the history, within a quota, and returns them.
+//! Stores other payers' encrypted receipts and segments in the history, within a quota, and returns them.
 
 use std::collections::VecDeque;
 use std::io;
 
-use kupari_types::AccountId;
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{AccountId, Membership};
 
 use super::get_copy_count;
+use super::segment::SEGMENT_BYTES;
 use crate::chain::pacemaker::Pacemaker;
 use crate::feed::record::FeedRecord;
 use crate::history::ReceiptCopy;
 use crate::history::receipt_copies::read_copies;
-use crate::message::{CopyPage, FeedMessage, MAX_COPY_COUNT};
+use crate::message::{CopyPage, EncryptedSegment, FeedMessage, MAX_COPY_COUNT};
+use crate::payments::failure_backup::iter_successors;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
 
@@ -21,6 +24,10 @@ const MIN_COPY_BYTES: usize = 256;
 const CAPACITY_FACTOR: u64 = 3;
 /// An answer ends with the page at which it reaches this size.
 const ANSWER_BYTES: usize = 1 << 20;
+/// The number of successors that store all saved batches of a payer.
+const SEGMENT_HOLDER_COUNT: usize = 3;
+/// Exceeds the interval between bundles, so that a segment needs no sync of its own under load.
+const SEGMENT_SYNC_DELAY_MS: u64 = 1_000;
 
 /// Returns what `copies` cost of a quota.
 pub(super) fn count_quota_bytes(copies: &[ReceiptCopy]) -> usize {
@@ -52,7 +59,8 @@ impl CopyStore {
         let (quotas, now_ms) =
             (&step.state().receipt_copies().payer_quotas, step.get_timestamp_ms());
         let mut quota = quotas.get(&payer).copied().unwrap_or_default();
-        let is_valid = |copy: &ReceiptCopy| step.membership.registry.is_payee(copy.payee);
+        let is_valid =
+            |it: &ReceiptCopy| it.payee != payer && step.membership.registry.is_payee(it.payee);
         if !step.is_version_9_active()
             || step.is_backlogged()
             || copies.is_empty()
@@ -83,17 +91,66 @@ impl CopyStore {
     }
 }
 
+/// Iterates over the members that store the segments of `payer`.
+pub(super) fn iter_segment_holders(
+    membership: &Membership,
+    payer: AccountId,
+) -> impl Iterator<Item = AccountId> {
+    iter_successors(membership, payer).take(SEGMENT_HOLDER_COUNT)
+}
+
+/// Stores `segment` if it continues the copy of the batches of `payer`, and answers with the end of that copy.
+///
+/// A copy only grows, and never beyond the payer's chain. So a thief of its key neither replaces a segment, nor
+/// keeps the batches after the freeze out. The answer need not be durable: a new leader has new links, on which the payer asks again.
+pub(crate) fn append_segment(
+    step: &mut Step,
+    pacemaker: &Pacemaker,
+    payer: AccountId,
+    segment: Option<EncryptedSegment>,
+) {
+    // Without an answer the payer sends no further segment, which an overloaded link needs.
+    if !step.is_version_9_active() || pacemaker.is_overloaded() {
+        return;
+    }
+    let (state, now_ms) = (step.state(), step.get_timestamp_ms());
+    let (mut end_sequence, mut quota) =
+        state.receipt_copies().segment_ends.get(&payer).copied().unwrap_or_default();
+    if let Some(EncryptedSegment { first_sequence, next_sequence, ciphertext }) = segment
+        && first_sequence == end_sequence
+        && first_sequence < next_sequence
+        && next_sequence <= state.cut().get_next_sequence(payer)
+        && state.ledger().get_account(payer).status != AccountStatus::Closed
+        && iter_segment_holders(&step.membership, payer).any(|holder| holder == step.member)
+        && quota.has_share(now_ms, 0)
+        && !step.is_backlogged()
+    {
+        let copy = ReceiptCopy { payee: payer, next_sequence, ciphertext };
+        let byte_count = count_quota_bytes(std::slice::from_ref(&copy));
+        quota.charge_bytes(now_ms, byte_count, step.tuning.receipt_quota_bytes);
+        let record = FeedRecord::AppendSegment { copy, quota };
+        step.record_by(record.into(), step.now_ms() + SEGMENT_SYNC_DELAY_MS);
+        end_sequence = next_sequence;
+    }
+    step.send(payer, FeedMessage::SegmentAck(end_sequence));
+}
+
 /// Answers the `query` of `payer`. Its payees share the answer's size, and each page has a whole copy.
 pub(crate) fn create_copy_pages(
     committed: &mut Committed<'_>,
     payer: AccountId,
     query: &[(AccountId, u64)],
 ) -> io::Result<Vec<CopyPage>> {
-    let has_copies = committed.state.receipt_copies().payer_quotas.contains_key(&payer);
+    let stored = committed.state.receipt_copies();
     let page_bytes = ANSWER_BYTES / query.len().max(1);
-    let limits = [page_bytes, (page_bytes / MIN_COPY_BYTES).clamp(1, MAX_COPY_COUNT)];
     let (mut pages, mut byte_count) = (Vec::new(), 0);
     for &(payee, from_sequence) in query {
+        // The payer expands a page of segments to receipts in one step.
+        let (has_copies, page_bytes) = match payee == payer {
+            true => (stored.segment_ends.contains_key(&payer), SEGMENT_BYTES),
+            false => (stored.payer_quotas.contains_key(&payer), page_bytes),
+        };
+        let limits = [page_bytes, (page_bytes / MIN_COPY_BYTES).clamp(1, MAX_COPY_COUNT)];
         let copies = match has_copies {
             true => read_copies(committed.history, [payer, payee], from_sequence, limits)?,
             false => Vec::new(),

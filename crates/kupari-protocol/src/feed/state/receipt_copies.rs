@@ -41,15 +41,27 @@ impl CopyQuota {
 pub(crate) struct CopyState {
     /// For the copies that the member sends.
     pub own_quota: CopyQuota,
-    /// By payer, for the copies that the member stores. Its history has none of any other payer.
+    /// By payer, for the copies that the member stores. Its history has only segments of any other payer.
     pub payer_quotas: BTreeMap<AccountId, CopyQuota>,
     /// The number of `FeedRecord::StoreReceiptCopies`, which shows whether one is not committed yet.
     pub store_count: u64,
+    /// By payer, the sequence number after its stored segments, and the quota for further ones.
+    pub segment_ends: BTreeMap<AccountId, (u64, CopyQuota)>,
 }
 
 impl MemberState {
     pub(crate) fn receipt_copies(&self) -> &CopyState {
         &self.feed.receipt_copies
+    }
+
+    pub(in crate::feed) fn append_segment(
+        &mut self,
+        copy: &ReceiptCopy,
+        quota: CopyQuota,
+        history: &mut HistorySink<'_>,
+    ) {
+        self.feed.receipt_copies.segment_ends.insert(copy.payee, (copy.next_sequence, quota));
+        history.push(self.time_ms, || HistoryBody::ReceiptCopy(copy.payee, copy.clone()));
     }
 
     pub(in crate::feed) fn store_receipt_copies(

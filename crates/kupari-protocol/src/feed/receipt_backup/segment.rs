@@ -1,0 +1,148 @@
+//! Consecutive saved batches of the member, in the form that its successors store.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{AccountId, BLOCK_PAYMENTS, Receipt};
+
+use super::cipher::BackupPlaintext;
+use crate::api::PaymentRequest;
+use crate::history::query::find_batches;
+use crate::history::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch};
+use crate::message::Direction::Outgoing;
+use crate::state::{Committed, MemberState};
+
+/// A segment ends with the history entry at which it reaches this size, or [`BLOCK_PAYMENTS`].
+pub(super) const SEGMENT_BYTES: usize = 64 << 10;
+const MAX_ENTRY_COUNT: usize = 128;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum SegmentItem {
+    Sent(SentBatch),
+    Recovered(Receipt),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Segment {
+    /// The sequence number after the last history entry that it covers.
+    pub next_sequence: u64,
+    items: Vec<SegmentItem>,
+}
+
+impl BackupPlaintext for Segment {
+    const ASSOCIATED_DATA: &[u8] = b"segment";
+}
+
+/// The result of [`read_segment`].
+pub(super) enum SegmentRead {
+    /// The history has no later batch.
+    End,
+    /// The next entry is being fetched from an archive.
+    Pending,
+    /// The flag says whether the history may have more.
+    Ready(Segment, bool),
+}
+
+/// Returns the first batches of `member` in the history that end after `from_sequence`.
+pub(super) fn read_segment(
+    committed: &mut Committed<'_>,
+    member: AccountId,
+    from_sequence: u64,
+) -> io::Result<SegmentRead> {
+    let history: &mut dyn HistoryStore = committed.history;
+    // A recovered payment may be in the history before an earlier certified batch is.
+    let end_sequence = committed.state.find_unsaved_sequence().unwrap_or(u64::MAX);
+    let starts = find_batches(history, member, from_sequence, MAX_ENTRY_COUNT)?;
+    let mut segment = Segment { next_sequence: from_sequence, items: Vec::new() };
+    let (mut byte_count, mut payment_count) = (0, 0);
+    let mut has_more = starts.len() == MAX_ENTRY_COUNT;
+    for start in starts {
+        let is_full = byte_count >= SEGMENT_BYTES || payment_count >= BLOCK_PAYMENTS;
+        let Some((entry, _)) = (if is_full { None } else { history.poll_entry(start)? }) else {
+            has_more = true;
+            break;
+        };
+        let Some(sequences) = entry.find_sequences(member) else { continue };
+        if sequences.start >= end_sequence {
+            has_more = false;
+            break;
+        }
+        segment.next_sequence = segment.next_sequence.max(sequences.end);
+        payment_count += sequences.count();
+        if let Some(item) = create_item(&entry) {
+            byte_count += get_encoded_size(&item);
+            segment.items.push(item);
+        }
+    }
+    Ok(match (segment.next_sequence > from_sequence, has_more) {
+        (true, _) => SegmentRead::Ready(segment, has_more),
+        (false, true) => SegmentRead::Pending,
+        (false, false) => SegmentRead::End,
+    })
+}
+
+/// Omits the private fields, which no receipt has, and batches of format 1 or 2, which prove no totals.
+fn create_item(entry: &HistoryEntry) -> Option<SegmentItem> {
+    let remove_private_fields = |payment: &Arc<AcceptedPayment>| {
+        let PaymentRequest { ref remittance, payee, amount, .. } = payment.request;
+        let (remittance, options) = (remittance.clone(), Default::default());
+        let request = PaymentRequest { remittance, payee, amount, options };
+        Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
+    };
+    match &entry.body {
+        _ if entry.iter_headers().any(|header| header.is_legacy()) => None,
+        HistoryBody::Sent(batch) => {
+            let payments = batch.payments.iter().map(remove_private_fields).collect();
+            Some(SegmentItem::Sent(SentBatch { payments, ..batch.clone() }))
+        }
+        HistoryBody::Recovered(receipt) if receipt.remittances.is_some() => {
+            Some(SegmentItem::Recovered(receipt.clone()))
+        }
+        _ => None,
+    }
+}
+
+impl Segment {
+    /// Returns the receipts that continue the history of `state` without a gap. `totals` has, by payee, the total
+    /// after the receipts that were selected before.
+    pub fn select_receipts(
+        self,
+        state: &MemberState,
+        member: AccountId,
+        totals: &mut BTreeMap<AccountId, u64>,
+    ) -> Vec<Receipt> {
+        let is_needed = |payee: AccountId, end_sequence: u64| {
+            payee.index() < state.get_coverages(Outgoing).members().len()
+                && state.get_uncovered_amount(Outgoing, payee) > 0
+                && state.get_coverage(Outgoing, payee).next_sequence < end_sequence
+        };
+        let list_receipts = |item| match item {
+            SegmentItem::Sent(batch) if batch.is_well_formed() => {
+                let rows = batch.iter_rows().filter(|(payee, row)| is_needed(*payee, row.end));
+                match Vec::from_iter(rows.map(|(payee, _)| payee)) {
+                    payees if payees.is_empty() => Vec::new(),
+                    payees => batch.create_receipts(&payees),
+                }
+            }
+            SegmentItem::Recovered(it) if is_needed(it.payee, it.get_sequences().end) => vec![it],
+            _ => Vec::new(),
+        };
+        let skip_covered_payments = |receipt: Receipt| {
+            let next_sequence = state.get_coverage(Outgoing, receipt.payee).next_sequence;
+            receipt.skip_payments(next_sequence)
+        };
+        let is_next = |receipt: &Receipt| {
+            let payee = receipt.payee;
+            let total = totals.entry(payee).or_insert(state.get_coverage(Outgoing, payee).total);
+            let amount = u64::try_from(receipt.compute_amount()).unwrap_or(u64::MAX);
+            let is_next = receipt.payer() == member && receipt.get_total_before() == Some(*total);
+            *total = total.saturating_add(if is_next { amount } else { 0 });
+            is_next
+        };
+        let receipts = self.items.into_iter().flat_map(list_receipts);
+        receipts.flat_map(skip_covered_payments).filter(is_next).collect()
+    }
+}

@@ -1,0 +1,138 @@
+//! A payer that loses its disks gets its ids back although their payees and first holders no longer have them.
+
+use kupari_protocol::PeerMessage;
+use kupari_protocol::message::FeedMessage;
+use kupari_types::AccountId;
+use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, OwnerAction};
+
+use crate::disk::DiskImage;
+use crate::report::Outcome;
+use crate::scenarios::receipt_copies::{PAYER, create_single_node_config};
+use crate::scenarios::start_network;
+use crate::simulation::Simulation;
+
+/// No successor of [`PAYER`].
+const PAYEE: AccountId = AccountId(6);
+const SUCCESSORS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
+
+impl Simulation {
+    fn remove_member(&mut self, member: AccountId) -> Outcome {
+        self.submit_as_owner(member, OwnerAction::Leave)?;
+        self.repeat_until("a departure", |it| !it.membership.committee.contains(member))?;
+        self.crash_member(member);
+        self.run_for(3_000)
+    }
+}
+
+/// Returns a network in which [`PAYER`] has paid [`PAYEE`] and another member in turn.
+fn start_with_payments(member_count: usize) -> Outcome<Simulation> {
+    let mut config = create_single_node_config(member_count);
+    config.tuning.recent_bytes = 0;
+    let mut simulation = start_network(config)?;
+    for payee in [PAYEE, AccountId(5), PAYEE] {
+        simulation.pay_and_wait(PAYER, payee)?;
+    }
+    Ok(simulation)
+}
+
+#[test]
+fn ids_survive_the_departure_of_their_payee() -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.remove_member(PAYEE)?;
+    simulation.wipe_payer_and_recover_ids()?;
+    simulation.pay_and_wait(PAYER, AccountId(5)).map(drop)
+}
+
+#[test]
+fn ids_survive_the_departure_of_every_holder_of_their_copies() -> Outcome {
+    let mut simulation = start_with_payments(13)?;
+    simulation.crash_member(PAYEE);
+    simulation.run_for(5_000)?;
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    SUCCESSORS.into_iter().try_for_each(|holder| simulation.remove_member(holder))?;
+    simulation.wipe_payer_and_recover_ids()
+}
+
+#[test]
+fn ids_survive_if_both_parties_lose_their_disks_at_once() -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.run_for(200)?;
+    simulation.crash_member(PAYER);
+    simulation.restore_member(PAYEE, DiskImage::default())?;
+    simulation.wipe_payer_and_recover_ids()?;
+    simulation.finish()?;
+    assert!(simulation.groups[PAYEE.index()].client.feed.has_all_details());
+    Ok(())
+}
+
+#[test]
+fn payee_that_returns_no_ids_holds_no_payment() -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.set_filter(|from, _, message| {
+        from != PAYEE || !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptPage(_)))
+    });
+    // The second recovery needs the segments that were sent after the first.
+    for _ in 0..2 {
+        simulation.run_for(1_000)?;
+        simulation.wipe_payer_and_recover_ids()?;
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+    }
+    simulation.finish()
+}
+
+#[test]
+fn payer_refills_successors_that_lose_their_disks_also_from_recovered_payments() -> Outcome {
+    let mut simulation = start_with_payments(10)?;
+    simulation.run_for(1_000)?;
+    simulation.wipe_payer_and_recover_ids()?;
+    // More than one segment, and more than one page of them.
+    let indexes =
+        Vec::from_iter((0..3_000).map(|_| simulation.groups[0].client.add_payment(PAYEE, 0)));
+    indexes.chunks(1_000).for_each(|chunk| simulation.submit_payments(0, chunk));
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    for holder in SUCCESSORS {
+        simulation.restore_member(holder, DiskImage::default())?;
+        simulation.wait_for("the end of an abstention", |it| it.checker.is_voting(holder))?;
+        simulation.run_for(3_000)?;
+    }
+    simulation.crash_member(PAYEE);
+    simulation.wipe_payer_and_recover_ids()
+}
+
+#[test]
+fn id_of_a_withdrawal_in_version_8_gets_a_copy_after_the_activation() -> Outcome {
+    let mut config = create_single_node_config(7);
+    config.first_active_version = 8;
+    let mut simulation = start_network(config)?;
+    simulation.ledger.server.set_supported_version(8);
+    simulation.pay_and_wait(PAYER, simulation.membership.config.ledger_payee())?;
+    assert_eq!(simulation.ledger.view().governance.upgrade.active_version, 8);
+    simulation.ledger.server.set_supported_version(9);
+    simulation
+        .run_for(3 * ACTIVATION_BLOCK_COUNT * simulation.config.parameters.block_interval_ms)?;
+    simulation.wipe_payer_and_recover_ids()
+}
+
+#[test]
+#[should_panic(expected = "timeout while waiting for the payer's ids")]
+fn id_survives_if_both_parties_lose_their_disks_before_a_successor_has_it() {
+    let mut simulation = start_with_payments(7).unwrap();
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Feed(FeedMessage::AppendSegment(_)))
+    });
+    simulation.pay_and_wait(PAYER, PAYEE).unwrap();
+    simulation.crash_member(PAYER);
+    simulation.restore_member(PAYEE, DiskImage::default()).unwrap();
+    simulation.wipe_payer_and_recover_ids().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "timeout while waiting for the payer's ids")]
+fn id_of_a_withdrawal_survives_a_disk_loss_in_version_8() {
+    let mut config = create_single_node_config(7);
+    config.first_active_version = 8;
+    let mut simulation = start_network(config).unwrap();
+    simulation.ledger.server.set_supported_version(8);
+    simulation.pay_and_wait(PAYER, simulation.membership.config.ledger_payee()).unwrap();
+    simulation.wipe_payer_and_recover_ids().unwrap();
+}
