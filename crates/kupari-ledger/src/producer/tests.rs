@@ -119,15 +119,23 @@ async fn resumed_ledger_confirms_no_stale_height() {
 
 /// Takes a snapshot of both machines while `follower_count` of four members follow the ledger. All then
 /// follow it for `lost_block_count` blocks. The snapshots pass their height while only one reaches them.
-async fn is_double_rollback_noticed(follower_count: u32, lost_block_count: u64) -> bool {
+/// With `restarts`, another process then continues their chain.
+async fn is_double_rollback_noticed(
+    follower_count: u32,
+    lost_block_count: u64,
+    restarts: bool,
+) -> bool {
     let machines = TestMachines::new();
     let original = machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
     let original = original.produce_blocks(1..4, follower_count).await;
     machines.copy_disk("mirror", "mirror-snapshot");
-    let resumed =
-        machines.take_snapshot(&original, machines.start_mirror("mirror-snapshot").await).await;
+    let mirror = machines.start_mirror("mirror-snapshot").await;
+    let resumed = machines.take_snapshot(&original, mirror).await;
     let latest = original.produce_blocks(4..4 + lost_block_count, 4).await.get_view();
-    let resumed = resumed.produce_blocks(10..12 + lost_block_count, 1).await;
+    let mut resumed = resumed.produce_blocks(10..12 + lost_block_count, 1).await;
+    if restarts {
+        resumed = machines.start_producer("restarted", mirror).await;
+    }
     let (fork, block) = (resumed.get_view(), latest.get_block_id());
     let is_noticed = !resumed.shared.has_block(&fork, block, Some(latest.block_digest));
     // A restore can tell the chains apart only by their runs.
@@ -138,7 +146,7 @@ async fn is_double_rollback_noticed(follower_count: u32, lost_block_count: u64) 
 #[tokio::test]
 async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
     for follower_count in [0, 4] {
-        assert!(is_double_rollback_noticed(follower_count, 2).await);
+        assert!(is_double_rollback_noticed(follower_count, 2, true).await);
     }
 }
 
@@ -146,8 +154,16 @@ async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
 #[tokio::test]
 async fn resumed_pair_that_lacks_only_one_block_is_noticed() {
     for follower_count in [0, 4] {
-        assert!(is_double_rollback_noticed(follower_count, 1).await);
+        assert!(is_double_rollback_noticed(follower_count, 1, false).await);
     }
+}
+
+/// A known issue: only the resumed process has the digests of its blocks.
+#[tokio::test]
+#[should_panic(expected = "members follow a ledger that lacks their block")]
+async fn resumed_pair_that_lacks_only_one_block_is_noticed_after_a_restart() {
+    let is_noticed = is_double_rollback_noticed(4, 1, true).await;
+    assert!(is_noticed, "members follow a ledger that lacks their block");
 }
 
 #[tokio::test]
