@@ -65,7 +65,7 @@ Skipping words without a label or a list then cut the parser's share from 0.68 t
 | One counter, which each response advances | Built first. Twelve concurrent runs of one row each outdated each other, and finished 1,406 and 1,616 runs in 120 s at a load average of about 170. A scenario needs 3,000. |
 | **The leader keeps the run id and the fingerprints of the last 1,024 checked requests** | Chosen. Only a matching request of another run outdates a check, and one of over 64 rows matches all. A run without a conflict checks once. After a conflict it checks a quarter as many of its remaining rows, so that a busy console cannot starve it. |
 
-The version counts only submissions that carry one. Counting all would let an ERP's steady payments outdate every check.
+The version counts only submissions that carry one. Counting all would let an ERP's steady payments outdate every check, so [those are compared by the rule](../bugs/payment-files/plain-submission-outdates-no-check.md).
 
 ## Dates
 

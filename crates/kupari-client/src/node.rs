@@ -209,18 +209,25 @@ impl NodeClient {
 
     /// Cancels the queued payment `id`.
     pub async fn cancel_payment(&self, id: &str) -> Result<Payment, NodeError> {
+        let create_request =
+            || self.create_request(Method::POST, &["v1", "payments", id, "cancel"]);
         // Only earlier versions accepted outer slashes. A proxy that decodes paths removes them, and the
         // node would cancel another id. A lookup shows that without any effect.
-        if id.trim_matches('/') != id {
-            let found_id = self.get_payment(id).await?.id;
-            if found_id.trim_matches('/') == found_id {
-                return Err(NodeError::InvalidArgument(format!(
-                    "the id {id:?} reaches the node as {found_id:?}, so nothing was cancelled; call \
-                     the node without the proxy that decodes paths"
-                )));
+        let is_path_changed = id.trim_matches('/') != id
+            && match self.get_payment(id).await {
+                Err(error) if error.code() == Some(ErrorCode::InvalidParameter) => true,
+                result => result.map(|found| found.id.trim_matches('/') == found.id)?,
+            };
+        if !is_path_changed {
+            match fetch_json(create_request()).await {
+                Err(NodeError::Api(problem))
+                    if problem.code == ErrorCode::IdConflict
+                        && problem.field.as_deref() == Some("path") => {}
+                result => return result,
             }
         }
-        fetch_json(self.create_request(Method::POST, &["v1", "payments", id, "cancel"])).await
+        // Release 0.8.0 rejects this parameter, so it is sent only if the path does not suffice.
+        fetch_json(create_request().query(&[("exact_id", id)])).await
     }
 
     /// States that the payment `id`, which waits on `confirmation`, was neither cancelled nor paid.

@@ -14,7 +14,7 @@ pub(crate) mod state;
 mod tests;
 pub(crate) mod tokens;
 
-use self::state::USAGE_INTERVAL_MS;
+use self::state::{CancellationScope, USAGE_INTERVAL_MS};
 use crate::api::{
     AuditAction, AuditEntry, PaymentError, PaymentRequest, Permission, RequestError, TokenName,
     TokenPolicy,
@@ -51,6 +51,27 @@ impl Actor {
         let accepted = [Permission::Pay, Permission::Approve, Permission::Admin];
         self.find_policy(step)
             .is_none_or(|policy| accepted.iter().any(|it| policy.permissions.contains(it)))
+    }
+
+    /// Returns the payments that the token may cancel, unless those are all. Before format version 9,
+    /// no record can have that.
+    pub fn find_cancellation_scope(
+        &self,
+        step: &Step,
+        covers_withdrawals: bool,
+    ) -> Option<CancellationScope> {
+        let (policy, covers_members) =
+            (self.find_policy(step), self.may_cancel_member_payment(step));
+        let max_payment = policy.and_then(|policy| policy.max_payment);
+        let payees = policy.and_then(|policy| policy.payees.clone());
+        let is_limited =
+            !covers_withdrawals || !covers_members || max_payment.is_some() || payees.is_some();
+        (is_limited && step.is_version_9_active()).then_some(CancellationScope {
+            covers_members,
+            covers_withdrawals,
+            max_payment,
+            payees,
+        })
     }
 
     fn check_payment(&self, step: &Step, request: &PaymentRequest) -> Result<(), PaymentError> {

@@ -105,6 +105,8 @@ pub enum Response {
     AncestorProof(Option<Box<kupari_types::AncestorProof>>),
     HistoryPosition(crate::history::HistoryPosition),
     TimestampedChunk(Option<Box<crate::history::timestamps::TimestampedChunk>>),
+    UncheckedPayments(Vec<PaymentRequest>),
+    RevocationVersion(RevocationVersion),
 }
 
 /// Why a [`Request`] failed as a whole.
@@ -137,6 +139,12 @@ pub enum RequestError {
     /// No payment of an atomic request was accepted, because of the one at this index.
     #[error("{1}")]
     AtomicRow(u32, PaymentError),
+    /// Since format version 9. Retryable. Nothing took effect.
+    #[error("a token has been revoked meanwhile")]
+    RevocationIntervened,
+    /// Since format version 9. Nothing took effect, because the client may mean the payment with this id.
+    #[error("a proxy that decodes paths also turns the id of the payment {0:?} into this one")]
+    AmbiguousId(String),
 }
 
 impl RequestError {

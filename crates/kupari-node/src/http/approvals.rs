@@ -138,7 +138,7 @@ async fn execute_approval(
     caller: &Caller,
     ids: Vec<String>,
 ) -> Result<Response, ApiError> {
-    match caller.execute(api, Operation::Approve { ids }).await {
+    match caller.execute_unless_abandoned(api, Operation::Approve { ids }).await {
         Err(RequestError::AtomicRow(index, PaymentError::IdConflict { id, .. })) => {
             Err(reject_partial_request(index, &id))
         }

@@ -14,8 +14,10 @@ use kupari_protocol::api::{
     TokenHash, TokenName,
 };
 
+use super::disconnection::require_open_connection;
 use super::error::ApiError;
 use super::health::STATUS_TIMEOUT;
+use super::receipts::is_version_9_active;
 use super::revocation::register_caller;
 use super::slots::assign_token;
 use super::token::{REPLICATED_PREFIX, hash_token};
@@ -309,12 +311,32 @@ impl Caller {
         api: &Api,
         operation: Operation,
     ) -> Result<Response, RequestError> {
-        let result =
-            api.call(AccessRequest::Execute(self.credential.clone(), operation).into()).await;
-        if result == Err(AccessError::InvalidToken.into()) {
-            api.tokens.replicated.refresh_in_background();
+        call_with_token(api, AccessRequest::Execute(self.credential.clone(), operation)).await
+    }
+
+    /// Like [`Self::execute`], for an `operation` that would undo a revocation. If the client has given
+    /// up the call and has revoked a token since, it has no effect.
+    ///
+    /// The connection is open after the version was read, so such a revocation changes that version.
+    /// Before format version 9, only the connection is checked.
+    pub(super) async fn execute_unless_abandoned(
+        &self,
+        api: &Api,
+        operation: Operation,
+    ) -> Result<Response, RequestError> {
+        while is_version_9_active(api) {
+            let response = api.call(AccessRequest::GetRevocationVersion.into()).await?;
+            let Response::RevocationVersion(version) = response else { break };
+            require_open_connection()?;
+            let (credential, operation) = (self.credential.clone(), operation.clone());
+            let request = AccessRequest::ExecuteUnlessRevoked(credential, operation, version);
+            match call_with_token(api, request).await {
+                Err(RequestError::RevocationIntervened) => {}
+                result => return result,
+            }
         }
-        result
+        require_open_connection()?;
+        self.execute(api, operation).await
     }
 
     /// Fails if the token has been revoked, has lost scope or may have expired since the request began.
@@ -337,6 +359,14 @@ impl Caller {
         let current = tokens.find_caller(self.credential.hash, true)?;
         scope.list_permissions().iter().try_for_each(|&it| current.require_permission(it))
     }
+}
+
+async fn call_with_token(api: &Api, request: AccessRequest) -> Result<Response, RequestError> {
+    let result = api.call(request.into()).await;
+    if result == Err(AccessError::InvalidToken.into()) {
+        api.tokens.replicated.refresh_in_background();
+    }
+    result
 }
 
 /// Returns whether the request reads more than its caller needs to submit and follow its own payments.

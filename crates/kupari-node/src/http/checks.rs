@@ -14,9 +14,9 @@ use kupari_protocol::api::{
     PaymentRequest, PaymentStatus, PaymentView, Permission, QueueRequest, Request, RequestError,
     Response, WaitingOn,
 };
-use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
+use kupari_types::{Genesis, Remittance};
 
 use super::authorization::Caller;
 use super::budget::Reservation;
@@ -24,6 +24,7 @@ use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::{parse_object, split_rows};
 use super::payments::convert_request;
+use super::receipts::is_version_9_active;
 use super::reports::fetch_listing;
 use super::search::{
     ROW_BYTES, convert_row, create_page_response, fetch_page, parse_cursor, wait_for_failure_backup,
@@ -166,6 +167,61 @@ pub(super) fn compute_check_hashes(payments: &[PaymentRequest]) -> Option<CheckH
     Some(CheckHashes { recorded, probed })
 }
 
+/// Returns `check_version`, or one that is outdated if a submission without a check has added a likely
+/// duplicate of one of `payments` since. The leader decides what that means for a repeat.
+pub(super) async fn review_check_version(
+    api: &Api,
+    check_version: CheckVersion,
+    payments: &[PaymentRequest],
+) -> Result<CheckVersion, ApiError> {
+    if !is_version_9_active(api) {
+        return Ok(check_version);
+    }
+    let outdated_version = (check_version.0, u64::MAX);
+    let payees = payments.iter().map(|payment| payment.payee).collect();
+    let request = QueueRequest::ListUnchecked { check_version, payees };
+    let unchecked = match api.call(Request::Queue(request)).await {
+        Ok(Response::UncheckedPayments(unchecked)) if unchecked.is_empty() => {
+            return Ok(check_version);
+        }
+        Ok(Response::UncheckedPayments(unchecked)) => unchecked,
+        Ok(_) => return Err(ApiError::unexpected_response()),
+        Err(RequestError::CheckOutdated) => return Ok(outdated_version),
+        Err(error) => return Err(error.into()),
+    };
+    let payments = payments.to_vec();
+    let has_duplicate = run_blocking(api, move || has_duplicate(&payments, &unchecked)).await?;
+    Ok(if has_duplicate { outdated_version } else { check_version })
+}
+
+/// Returns whether one of `payments` repeats one of the `earlier` ones that has none of their ids.
+fn has_duplicate(payments: &[PaymentRequest], earlier: &[PaymentRequest]) -> bool {
+    let ids = HashSet::<_>::from_iter(payments.iter().map(|it| normalize_text(&it.remittance.id)));
+    let earlier = earlier.iter().filter(|it| !ids.contains(&normalize_text(&it.remittance.id)));
+    let payees = HashSet::<_>::from_iter(earlier.clone().map(|payment| payment.payee));
+    let recorded = FingerprintMap::from_iter(earlier.flat_map(|payment| {
+        let (metadata, status) = (&payment.options.metadata, json::PaymentStatus::Queued);
+        get_fields(payment).list_fingerprints(metadata, status, true)
+    }));
+    let is_recorded = |fields: PaymentFields| {
+        let mut probes = fields.list_probes(DuplicateCriterion::DEFAULT).into_iter();
+        probes.any(|probe| recorded.find_match(probe.fingerprint).is_some())
+    };
+    payments.iter().filter(|payment| payees.contains(&payment.payee)).any(|payment| {
+        // A run checks each document of a pain.001 transaction like a payment of its own.
+        let documents = list_invoices(&Remittance::default(), &payment.options.metadata);
+        let fields = get_fields(payment);
+        let [reference, memo, _, shipment, leg] = fields.texts;
+        is_recorded(fields)
+            || documents.iter().any(|invoice| {
+                is_recorded(PaymentFields {
+                    texts: [reference, memo, invoice, shipment, leg],
+                    ..fields
+                })
+            })
+    })
+}
+
 /// A malformed `text` is the version of no check, and so is outdated.
 pub(super) fn parse_check_version(text: &str) -> Result<CheckVersion, RequestError> {
     let version = hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok());
@@ -190,8 +246,12 @@ async fn fetch_id_failures(
     api: &Api,
     requests: &ParsedRows,
 ) -> Result<Vec<Option<Failure>>, ApiError> {
-    let ids = requests.iter().flatten().map(|request| request.remittance.id.clone());
-    match api.call(Request::Queue(QueueRequest::FindIdFailures(ids.collect()))).await? {
+    let rows = requests.iter().flatten().map(|it| (it.remittance.id.clone(), it.payee, it.amount));
+    let request = match is_version_9_active(api) {
+        true => QueueRequest::FindRowFailures(rows.collect()),
+        false => QueueRequest::FindIdFailures(rows.map(|(id, ..)| id).collect()),
+    };
+    match api.call(Request::Queue(request)).await? {
         Response::IdFailures(failures) => Ok(failures),
         _ => Err(ApiError::unexpected_response()),
     }

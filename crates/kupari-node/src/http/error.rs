@@ -65,11 +65,19 @@ impl IntoResponse for ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::NotReady(_) | RequestError::AlertChanged => {
-                Self(Problem::new(ErrorCode::NotReady, error))
-            }
+            RequestError::NotReady(_)
+            | RequestError::AlertChanged
+            | RequestError::RevocationIntervened => Self(Problem::new(ErrorCode::NotReady, error)),
             RequestError::CheckOutdated => {
                 Self::new(ErrorCode::CheckOutdated, "check_version", error)
+            }
+            RequestError::AmbiguousId(ref other_id) => {
+                let detail = format!(
+                    "nothing was cancelled, because {error}; repeat the call with the id also in the \
+                     query parameter exact_id"
+                );
+                let Self(problem) = Self::new(ErrorCode::IdConflict, "path", detail);
+                Self(Problem { payment_id: Some(other_id.as_str().into()), ..problem })
             }
             RequestError::Overloaded => Self(Problem::new(ErrorCode::Overloaded, error)),
             RequestError::NotFound => Self(Problem::new(ErrorCode::NotFound, error)),

@@ -25,7 +25,9 @@ use utoipa::IntoParams;
 use super::account::{call_for_acknowledgement, confirm_account_count, count_known_accounts};
 use super::atomic::{form_group, reject_request};
 use super::authorization::Caller;
-use super::checks::{compute_check_hashes, parse_check_version, parse_run_version};
+use super::checks::{
+    compute_check_hashes, parse_check_version, parse_run_version, review_check_version,
+};
 use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
@@ -57,7 +59,7 @@ pub(super) struct SubmitParameters {
     atomic: bool,
     /// From a check of the payments, or from the response to the previous request that relied on that
     /// check. A request with a new `id` gets `check_outdated` if a change of leader has followed, or
-    /// another submission with this parameter that may have a duplicate of one of its rows.
+    /// another submission that may have a duplicate of one of its rows.
     #[param(nullable = false)]
     check_version: Option<String>,
 }
@@ -71,9 +73,19 @@ pub(super) struct SingleSubmitParameters {
     #[param(inline)]
     wait: WaitMs,
     /// From a check of the payment. A new `id` gets `check_outdated` if another submission with this
-    /// parameter, or a change of leader, has followed that check.
+    /// parameter, a likely duplicate or a change of leader has followed that check.
     #[param(nullable = false)]
     check_version: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CancelParameters {
+    /// The id again, with any outer slashes that a proxy removes from the path. It is required if two
+    /// payments have ids that differ only in those.
+    #[param(nullable = false)]
+    exact_id: Option<String>,
 }
 
 /// Submit a payment
@@ -120,7 +132,9 @@ pub(super) async fn submit_payment(
             return Err(ApiError::new(ErrorCode::InvalidParameter, "check_version", detail));
         }
         (None, Some(text)) => {
-            let check_version = parse_check_version(&text)?;
+            let payments = std::slice::from_ref(&payment);
+            let check_version =
+                review_check_version(&api, parse_check_version(&text)?, payments).await?;
             QueueRequest::SubmitChecked { payment: payment.into(), check_version, wait_ms }
         }
         (Some(quoted_key), None) => {
@@ -184,6 +198,7 @@ pub(super) async fn submit_bulk(
     let request = match check {
         None => QueueRequest::Submit { payments, wait_ms },
         Some((check_version, run_id)) if is_version_9_active(&api) => {
+            let check_version = review_check_version(&api, check_version, &payments).await?;
             let scope = CheckScope { run_id, hashes: compute_check_hashes(&payments) };
             QueueRequest::SubmitCheckedBulk { payments, check_version, scope, wait_ms }
         }
@@ -347,25 +362,31 @@ pub(super) async fn get_payment_named_bulk(
 /// Cancel a queued payment
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
-/// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
+/// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either,
+/// unless it is beyond the token's permissions or limits.
 /// `id_conflict` replaces `not_found` if the id of a payment that may be paid differs only in outer
 /// slashes or quotes, or has a space for each unescaped `+`. That payment is not cancelled.
 /// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` permission, or
 /// `withdraw` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
-    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
+    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001"), CancelParameters),
     responses((status = 200, description = "The cancelled payment.", body = Payment)),
 )]
 pub(super) async fn cancel_payment(
     api: ApiState,
     caller: Caller,
-    _: Query<NoParameters>,
+    Query(CancelParameters { exact_id }): Query<CancelParameters>,
     Path(id): Path<String>,
     uri: Uri,
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_any_permission(&[Permission::Pay, Permission::Approve, Permission::Withdraw])?;
-    let mut result = request_cancellation(&api, &caller, id.clone()).await;
+    if exact_id.as_ref().is_some_and(|it| it.trim_matches('/') != id.trim_matches('/')) {
+        let detail = "exact_id must be the id in the path, apart from outer slashes";
+        return Err(ApiError::new(ErrorCode::InvalidParameter, "exact_id", detail));
+    }
+    let (is_exact, id) = (exact_id.is_some(), exact_id.unwrap_or(id));
+    let mut result = request_cancellation(&api, &caller, id.clone(), is_exact).await;
     if is_not_found(&result)
         && let Some(form_id) = decode_form_id(&uri)
     {
@@ -419,7 +440,7 @@ fn decode_form_id(uri: &Uri) -> Option<String> {
 async fn cancel_unused_alias(api: &Api, caller: &Caller, id: String) -> Result<Payment, ApiError> {
     let mut result = fetch_payment(api, id.clone()).await;
     if is_not_found(&result) {
-        result = request_cancellation(api, caller, id).await;
+        result = request_cancellation(api, caller, id, false).await;
     }
     let payment = result?;
     let may_be_paid = !payment.status.is_failed()
@@ -427,11 +448,19 @@ async fn cancel_unused_alias(api: &Api, caller: &Caller, id: String) -> Result<P
     if may_be_paid { Ok(payment) } else { Err(create_not_found_error()) }
 }
 
-async fn request_cancellation(api: &Api, caller: &Caller, id: String) -> Result<Payment, ApiError> {
+async fn request_cancellation(
+    api: &Api,
+    caller: &Caller,
+    id: String,
+    is_exact: bool,
+) -> Result<Payment, ApiError> {
     // The leader applies the permission, because the id may become a withdrawal's at any moment.
     let may_cancel_withdrawal =
         caller.require_any_permission(&WITHDRAWAL_CANCEL_PERMISSIONS).is_ok();
-    let request = QueueRequest::Cancel { id, may_cancel_withdrawal };
+    let request = match is_exact && is_version_9_active(api) {
+        true => QueueRequest::CancelExact { id, may_cancel_withdrawal },
+        false => QueueRequest::Cancel { id, may_cancel_withdrawal },
+    };
     expect_payment(api, caller.execute(api, Operation::Queue(request)).await)
 }
 

@@ -83,7 +83,7 @@ pub(super) async fn create_token(
     }
     let secret = create_secret(REPLICATED_PREFIX);
     let operation = Operation::CreateToken { name, hash: hash_token(&secret), policy };
-    let Response::Token(token) = caller.execute(&api, operation).await? else {
+    let Response::Token(token) = caller.execute_unless_abandoned(&api, operation).await? else {
         return Err(ApiError::unexpected_response());
     };
     let token = Token { token: Some(secret), ..convert_token(&api.node, &token, 0) };

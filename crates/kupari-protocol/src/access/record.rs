@@ -1,6 +1,6 @@
 //! The log records that change the member's tokens, and record what those do to payments.
 
-use super::state::TokenState;
+use super::state::{CancellationScope, TokenState};
 use crate::api::{AuditAction, AuditEntry, PaymentAction, Token, TokenHash, TokenName};
 use crate::formats::define_tagged_enum;
 use crate::history::HistoryBody;
@@ -22,6 +22,8 @@ define_tagged_enum! {
         /// Since format version 9: applies an action to these queued payments. Each keeps only its latest
         /// action of each kind, and the history gets the others.
         ReplaceAction(Vec<QueueIndex>, PaymentAction) = 179,
+        /// Since format version 9: appends the scope of a limited token that cancels its first unused id.
+        AddCancellationScope(CancellationScope) = 175,
     }
 }
 
@@ -51,6 +53,9 @@ impl MemberState {
             }
             AccessRecord::RegisterToken(name, hash) => {
                 self.access.configured_tokens.insert((name.clone(), *hash));
+            }
+            AccessRecord::AddCancellationScope(scope) => {
+                self.access.cancellation_scopes.push(scope.clone());
             }
             AccessRecord::ReplaceAction(queue_indexes, action) => {
                 queue_indexes.iter().for_each(|&index| self.replace_action(index, action, history));

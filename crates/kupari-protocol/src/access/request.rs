@@ -2,7 +2,7 @@
 
 #[cfg(doc)]
 use crate::api::*;
-use crate::api::{Credential, Operation, TokenHash};
+use crate::api::{Credential, Operation, RevocationVersion, TokenHash};
 use crate::formats::define_tagged_enum;
 
 define_tagged_enum! {
@@ -20,5 +20,10 @@ define_tagged_enum! {
             /// of such a token, but cannot list it.
             configured_hashes: Vec<TokenHash>,
         } = 177,
+        /// Since format version 9. Answered with [`Response::RevocationVersion`].
+        GetRevocationVersion = 178,
+        /// Since format version 9: like [`Self::Execute`], but any revocation that has followed this
+        /// version causes [`RequestError::RevocationIntervened`].
+        ExecuteUnlessRevoked(Credential, Operation, RevocationVersion) = 179,
     }
 }

@@ -19,6 +19,9 @@ pub type TokenName = smol_str::SmolStr;
 /// The SHA-256 hash of a token.
 pub type TokenHash = [u8; 32];
 
+/// A leader's term, and the number of revocations that it has been asked for.
+pub type RevocationVersion = (kupari_replication::Term, u64);
+
 /// What a token may do. `Admin` includes the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "internals/api.md documents the variants")]

@@ -32,6 +32,26 @@ pub(super) fn find_alias_payment(
     Ok(Err(RequestError::NotFound))
 }
 
+/// Returns the id of another payment that a proxy turns into the `id` of one. Only earlier versions
+/// accepted such an id, so none appears later.
+pub(super) fn find_ambiguous_alias(
+    step: &Step,
+    committed: &mut Committed<'_>,
+    id: &str,
+) -> io::Result<Option<String>> {
+    let mut is_used = |id: &mut String| {
+        io::Result::Ok(step.working.ids.resolve_id(committed.history, id)? == IdState::Used)
+    };
+    if is_used(&mut id.to_owned())? {
+        for mut alias in iter_path_aliases(id) {
+            if is_used(&mut alias)? {
+                return Ok(Some(alias));
+            }
+        }
+    }
+    Ok(None)
+}
+
 /// Replaces `id`, the content of `quoted_key`, by that key if only the key has been used or cancelled.
 pub(super) fn resolve_quoted_key(
     step: &Step,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::anchoring::Answer;
 use super::atomic::{check_group, find_group_failure, is_group};
 use super::capacity::{QueueSize, ReservedFunds};
+use super::limited_cancellations::apply_limited_cancellations;
 use super::views::PaymentLookup;
 use crate::access::Actor;
 use crate::access::admission::Admission;
@@ -65,6 +66,7 @@ impl Submit {
         let accepted_at_ms = step.get_timestamp_ms();
         let mut queue_size = QueueSize::new(step);
         let mut accepted = Vec::new();
+        apply_limited_cancellations(step, committed, &payments)?;
         let group_failure = find_group_failure(step, committed, &payments)?;
         let mut rows = Vec::with_capacity(payments.len());
         for mut request in payments {
@@ -124,9 +126,9 @@ impl Submit {
         self.rows.iter().flatten().map(|(payment, _)| payment.id())
     }
 
-    /// Returns whether any row is accepted, and is no replay.
-    pub fn has_new_payment(&self) -> bool {
-        self.rows.iter().flatten().any(|&(_, is_replay)| !is_replay)
+    /// Iterates over the rows that are accepted, and are no replays.
+    pub fn iter_new_payments(&self) -> impl Iterator<Item = &Arc<AcceptedPayment>> {
+        self.rows.iter().flatten().filter(|(_, is_replay)| !is_replay).map(|(payment, _)| payment)
     }
 
     pub fn row_count(&self) -> usize {

@@ -56,7 +56,10 @@ fn create_request_hint(request: &Request) -> Option<ReadHint<'_>> {
             let ids = payments.iter().map(|payment| payment.remittance.id.as_str()).collect();
             return Some(ReadHint { ids, query: None });
         }
-        Request::Access(AccessRequest::Execute(_, Operation::Approve { ref ids })) => {
+        Request::Access(
+            AccessRequest::Execute(_, Operation::Approve { ref ids })
+            | AccessRequest::ExecuteUnlessRevoked(_, Operation::Approve { ref ids }, _),
+        ) => {
             return Some(ReadHint { ids: ids.iter().map(String::as_str).collect(), query: None });
         }
         Request::Access(AccessRequest::Execute(_, Operation::Release { ref id })) => {
@@ -107,8 +110,10 @@ fn list_ids(request: &QueueRequest) -> Vec<&str> {
         }
         QueueRequest::GetPayment { id }
         | QueueRequest::Cancel { id, .. }
+        | QueueRequest::CancelExact { id, .. }
         | QueueRequest::Confirm { id } => vec![id],
         QueueRequest::FindIdFailures(ids) => ids.iter().map(String::as_str).collect(),
+        QueueRequest::FindRowFailures(rows) => rows.iter().map(|(id, ..)| id.as_str()).collect(),
         _ => Vec::new(),
     }
 }

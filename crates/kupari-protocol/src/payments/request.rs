@@ -1,5 +1,7 @@
 //! The client requests about the member's own payments.
 
+use std::collections::BTreeSet;
+
 use kupari_types::AccountId;
 
 #[cfg(doc)]
@@ -25,7 +27,8 @@ define_tagged_enum! {
             id: String,
         } = 1,
         /// Cancels a payment if it is queued. Answered with [`Response::Payment`] in any status. After
-        /// [`RequestError::NotFound`], a payment with this id is cancelled as it arrives. If the client
+        /// [`RequestError::NotFound`], a payment with this id is cancelled as it arrives, if the
+        /// client could cancel it in the queue. If the client
         /// may mean a payment with another id, that payment is the answer instead, and is not cancelled.
         Cancel {
             /// The payment's id.
@@ -87,5 +90,25 @@ define_tagged_enum! {
             /// How long to wait for a final status.
             wait_ms: u32,
         } = 160,
+        /// Since format version 9. Answered with [`Response::UncheckedPayments`]: those that requests
+        /// without a check have added since `check_version`. If the leader no longer has all of them,
+        /// the answer is [`RequestError::CheckOutdated`].
+        ListUnchecked {
+            /// From a [`Listing`].
+            check_version: CheckVersion,
+            /// Payments to others are omitted.
+            payees: BTreeSet<AccountId>,
+        } = 161,
+        /// Since format version 9: a [`QueueRequest::FindIdFailures`] of ids with their payees and amounts,
+        /// which decide whether a limited token's cancellation applies.
+        FindRowFailures(Vec<(String, AccountId, u64)>) = 162,
+        /// Since format version 9: a [`QueueRequest::Cancel`] of an id that no proxy can have changed, so
+        /// that it never gets [`RequestError::AmbiguousId`].
+        CancelExact {
+            /// The payment's id.
+            id: String,
+            /// Whether the client has the permission. Without it, a withdrawal stays unchanged.
+            may_cancel_withdrawal: bool,
+        } = 163,
     }
 }
