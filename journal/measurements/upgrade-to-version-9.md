@@ -18,3 +18,8 @@ After the last restart, every window's p99 was under 720 ms, also across the act
 
 **What failed.** Restarts saturate one machine, so finality missed 2 s while they lasted. The devnet restarts about one node per second, one after another, and `devnet upgrade` gave up on a node that had waited too long for its turn.
 It was run again for the rest. A first attempt with 750 nodes also saved and settled 1,800,000 payments, with a p99 of 5,091 ms, but its load ended before its restarts did.
+
+## On many machines
+
+**Question.** An upgrade at three firms per second gave a p99 of 23 s on 100 two-core machines. Is that a regression, and what do the slow payments wait for?
+One machine cannot tell, because the restarts saturate it with either release.
