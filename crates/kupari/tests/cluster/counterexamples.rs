@@ -342,8 +342,13 @@ async fn batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is
         let payers: Vec<_> =
             refusal.objections[&MEMBER].iter().map(|objection| objection.payer.0).collect();
         assert_eq!(payers, [u32::from(MEMBER)]);
-        let answers = byzantine.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
-        byzantine.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();
+        // After `finish_delay_ms` the endorsers certify `own` themselves, and no longer endorse it.
+        tokio::select! {
+            answers = byzantine.collect_answers(vec![own.clone()], &HONEST_MEMBERS) => {
+                byzantine.send_certificate(&answers.unwrap(), &HONEST_MEMBERS).await.unwrap();
+            }
+            () = wait_for_byzantine_payment(&cluster, 1) => {}
+        }
         wait_for_byzantine_payment(&cluster, 1).await;
 
         let conflicting = byzantine.sign_payment(2, 500).await.unwrap();

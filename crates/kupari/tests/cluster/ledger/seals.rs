@@ -75,10 +75,15 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
         let nodes = cluster.list_member_nodes(member);
         cluster.wipe(&nodes).unwrap();
         cluster.heal().unwrap();
-        cluster.restart_and_wait(&nodes).await;
-        let votes = |status: &MemberStatus| status.abstained_payer_count == 1;
+        cluster.restart(&nodes).await.unwrap();
+        let votes = |status: &MemberStatus| {
+            status.endorsing
+                && (status.connected_member_count, status.abstained_payer_count) == (7, 1)
+        };
         cluster.wait_for_member_status(member, "endorses every honest payer", votes).await;
     }
+    // Otherwise both members would request a handover, which retires the forgotten shares.
+    cluster.kill_ledger().unwrap();
     // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`.
     cluster.partition_members(&[&[2, 3], &[0, 1, 4, 5]]);
     for member in [2, 3] {
