@@ -8,7 +8,7 @@ use kupari_types::{Cut, SignedHeader};
 
 use super::*;
 use crate::SiblingMessage;
-use crate::message::{NodeMessage, Register, SignedRequest};
+use crate::message::{NodeMessage, Register, SignedRequest, WitnessMessage};
 
 const PAIR: AccountId = AccountId(0);
 
@@ -270,4 +270,18 @@ fn follower_counts_a_passive_link_toward_its_uplink_only_after_an_answer() {
         let has_uplink = uplink.advance(0, &membership, (PAIR, 1), &mut rng, &mut effects);
         assert_eq!(has_uplink, expected_uplink);
     }
+}
+
+#[test]
+fn report_waits_for_the_durable_stop_and_for_no_later_request() {
+    let (mut witness, effects) = (Witness::new(0, Vec::new()), &mut VecDeque::new());
+    let stop = WitnessMessage::Fetch { nonce: 0, next_version: 1 };
+    witness.handle_sibling_message(1, stop, None, effects);
+    witness.advance(0, effects);
+    witness.handle_request(0, PAIR, create_unsigned(create_store(1)), None, effects);
+    assert_eq!(witness.list_final_requests(), None);
+    witness.handle_table_stored();
+    assert!(
+        witness.list_final_requests().unwrap().contains(&(PAIR, create_unsigned(create_store(1))))
+    );
 }

@@ -90,6 +90,9 @@ pub(crate) struct Witness {
     version: u64,
     durable_version: u64,
     written_version: u64,
+    /// The latest change of `next_version` or `is_sole_writer`. A report waits for no later one, because
+    /// a dishonest member's requests never end.
+    report_version: u64,
     /// Each message leaves once the version beside it is durable.
     waiting: VecDeque<(u64, Effect)>,
     request_limits: BTreeMap<AccountId, RateLimit>,
@@ -118,6 +121,7 @@ impl Witness {
             version: 0,
             durable_version: 0,
             written_version: 0,
+            report_version: 0,
             waiting: VecDeque::new(),
             request_limits: BTreeMap::new(),
         }
@@ -134,6 +138,7 @@ impl Witness {
         if self.table.is_sole_writer != is_sole_writer {
             self.table.is_sole_writer = is_sole_writer;
             self.version += 1;
+            self.report_version = self.version;
         }
     }
 
@@ -195,6 +200,7 @@ impl Witness {
         if next_version > self.table.next_version {
             (self.table.next_version, self.next_fetch_ms) = (next_version, 0);
             self.version += 1;
+            self.report_version = self.version;
         }
     }
 
@@ -210,7 +216,7 @@ impl Witness {
     pub fn list_final_requests(&self) -> Option<Vec<(AccountId, SignedRequest)>> {
         let is_final = self.committee_version < self.table.next_version
             && (self.is_merged || self.table.is_sole_writer)
-            && self.durable_version == self.version
+            && self.durable_version >= self.report_version
             && !self.awaits_sibling_stop();
         let registers = is_final.then_some(&self.table.registers)?.iter();
         Some(
