@@ -68,6 +68,9 @@ impl Feed {
             FeedMessage::SegmentAck(end_sequence) => {
                 self.segment_sender.handle_ack(step, from, end_sequence)
             }
+            // The sender has seen the activation first, and repeats its query.
+            FeedMessage::ReceiptCopyQuery(_) | FeedMessage::AncestorQuery(_)
+                if !step.is_version_9_active() => {}
             FeedMessage::ReceiptCopyQuery(query) => {
                 return Ok(Some(FeedJob::AnswerCopyQuery(query)));
             }
@@ -85,8 +88,6 @@ impl Feed {
             {
                 return Ok(Some(FeedJob::MatchBareReceipts(receipts)));
             }
-            // The sender has seen the activation first, and repeats its query.
-            FeedMessage::AncestorQuery(_) if !step.is_version_9_active() => {}
             FeedMessage::AncestorQuery(query) => {
                 return Ok(Some(FeedJob::AnswerAncestorQuery(query)));
             }

@@ -20,7 +20,7 @@ use crate::chain::preverifier::run_verification;
 use crate::chain::record::ChainRecord;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, CatchUpMessage, ChainMessage, CollectorGroup,
-    CollectorPlan, CutUpdate, PeerMessage, ShardLayout,
+    CollectorPlan, CutUpdate, FeedMessage, PeerMessage, ShardLayout,
 };
 use crate::state::{MemberState, Record};
 use crate::step::invalid::InvalidData;
@@ -250,4 +250,18 @@ fn check_of_a_log_names_the_entry_that_does_not_decode() {
     let log = create_log(encode(&vec![u8::MAX]));
     let error = MemberState::check_encoding(None, AccountId(0), &log).unwrap_err();
     assert!(error.to_string().starts_with("log entry 1 does not decode"), "{error}");
+}
+
+#[test]
+fn query_of_version_9_gets_no_job_before_the_activation() {
+    let Fixture { mut leader, .. } = Fixture::new(TestNetwork::new(4, 0));
+    for is_active in [false, true] {
+        if is_active {
+            leader.step.activate_version_9();
+        }
+        let query = FeedMessage::ReceiptCopyQuery(vec![(HONEST, 0)]);
+        let pacemaker = &leader.aggregation.pacemaker;
+        let job = leader.feed.handle_message(&mut leader.step, pacemaker, DISHONEST, query);
+        assert_eq!(job.unwrap().is_some(), is_active);
+    }
 }
