@@ -63,8 +63,8 @@ impl Feed {
             backup_replica: BackupReplica::default(),
             receipt_replicator: ReceiptReplicator::new(step),
             receipt_acknowledger: ReceiptAcknowledger::default(),
-            copy_store: CopyStore::default(),
             segment_sender: SegmentSender::default(),
+            copy_store: CopyStore::new(step),
             path_fetcher: PathFetcher::default(),
         }
     }

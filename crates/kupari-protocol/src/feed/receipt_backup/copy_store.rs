@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{AccountId, Membership};
+use kupari_types::{AccountId, FairShare, Membership, ShareLimits};
 
 use super::get_copy_count;
 use super::segment::SEGMENT_BYTES;
@@ -28,6 +28,12 @@ const ANSWER_BYTES: usize = 1 << 20;
 const SEGMENT_HOLDER_COUNT: usize = 3;
 /// Exceeds the interval between bundles, so that a segment needs no sync of its own under load.
 const SEGMENT_SYNC_DELAY_MS: u64 = 1_000;
+/// In copies. Each costs a history entry and an index key, however small it is.
+const STORE_LIMITS: ShareLimits = ShareLimits {
+    reserved_per_second: 4_000,
+    reserved_burst: MAX_COPY_COUNT as u64,
+    spare_per_second: 4_000,
+};
 
 /// Returns what `copies` cost of a quota.
 pub(super) fn count_quota_bytes(copies: &[ReceiptCopy]) -> usize {
@@ -40,14 +46,23 @@ fn compute_holder_quota(payer_quota_bytes: u64, copy_count: usize, member_count:
     CAPACITY_FACTOR * payer_quota_bytes * copy_count.max(1) as u64 / holder_count as u64
 }
 
-#[derive(Default)]
 pub(crate) struct CopyStore {
+    stored_counts: FairShare,
     /// The `store_count` that must be committed first, the payer and its nonce.
     pending_acks: VecDeque<(u64, AccountId, u64)>,
 }
 
 impl CopyStore {
-    /// Refuses the request if the quota of `payer` is used up. The payer then turns to other members.
+    pub fn new(step: &Step) -> Self {
+        let stored_counts = FairShare::new(STORE_LIMITS, step.membership.registry.account_count());
+        Self { stored_counts, pending_acks: VecDeque::new() }
+    }
+
+    pub fn add_accounts(&mut self, account_count: usize) {
+        self.stored_counts.add_accounts(account_count);
+    }
+
+    /// Refuses the request if `payer` has used up its quota or its rate. The payer then turns to other members.
     pub fn store_copies(
         &mut self,
         step: &mut Step,
@@ -67,7 +82,9 @@ impl CopyStore {
             || !copies.iter().all(is_valid)
         {
             return;
-        } else if !quota.has_share(now_ms, 0) {
+        } else if !quota.has_share(now_ms, 0)
+            || !self.stored_counts.try_acquire(step.now_ms(), payer, copies.len() as u64)
+        {
             return step.send(payer, FeedMessage::ReceiptCopiesRefusal(nonce));
         }
         let member_count = step.membership.committee.member_count();
@@ -166,8 +183,28 @@ pub(crate) fn create_copy_pages(
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::testing::TestNetwork;
+
     use super::*;
     use crate::Tuning;
+
+    #[test]
+    fn flood_of_empty_copies_is_stored_at_a_fixed_rate_and_displaces_no_other_payer() {
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        step.activate_version_9();
+        let (mut store, pacemaker) = (CopyStore::new(&step), Pacemaker::new(&step.tuning, 4));
+        let [flooder, honest_payer] = [AccountId(1), AccountId(2)];
+        let copy = ReceiptCopy { payee: AccountId(3), next_sequence: 1, ciphertext: "".into() };
+        for nonce in 0..100 {
+            step.now.monotonic_ms += 10;
+            for (payer, count) in [(flooder, MAX_COPY_COUNT), (honest_payer, 1)] {
+                store.store_copies(&mut step, &pacemaker, payer, nonce, vec![copy.clone(); count]);
+            }
+        }
+        let count_stored = |payer| store.pending_acks.iter().filter(|it| it.1 == payer).count();
+        assert_eq!(count_stored(honest_payer), 100);
+        assert!(count_stored(flooder) <= 12, "{}", count_stored(flooder));
+    }
 
     #[test]
     fn holders_of_300_accept_62_mib_each_and_an_hour_of_20_offline_firms_together() {
