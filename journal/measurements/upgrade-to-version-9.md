@@ -23,3 +23,17 @@ It was run again for the rest. A first attempt with 750 nodes also saved and set
 
 **Question.** An upgrade at three firms per second gave a p99 of 23 s on 100 two-core machines. Is that a regression, and what do the slow payments wait for?
 One machine cannot tell, because the restarts saturate it with either release.
+
+**Method.** As in [the main job](where-the-time-goes.md#method), with one load machine and 6,000 payments/s. The new build is 002b69ee. These are single runs on one set of machines, without settlement. Each saved every payment, with no violation.
+The first run used `devnet upgrade`. In the others, a script restarted each firm's nodes 2 s apart, for 60 or 80 s.
+
+| Restarts | Firms per second | p50, ms | Worst 10 s window's p99, s |
+|---|---|---|---|
+| From 0.8.0 to the new build | 3 | 561 | 49.5 |
+| From 0.8.0 to 0.8.0 | 3 | 752 | 58.1 |
+| From 0.8.0 to the new build | 1/3 | 341 | 22.3 |
+| The new build, with version 9 active | 3 | 431 | 3.7 |
+
+**Answer.** It is no regression: 0.8.0 does as badly when it only restarts. The restarts raise the median machine from about 50 to 75% busy, and saturate a tenth of them. A leader there runs for 250 ms per second, waits for a core for over 1,000, and merges one cut after another without catching up.
+Most slow payments had one of those few leaders as payer or payee. The busiest payee fell behind a minute before its own upgrade. Version 9 moves such a leader to a sibling, which 0.8.0 cannot do, so this cannot be fixed for the upgrade itself.
+The restarts add 12,000 messages per second about pairs' registers, 10,000 about the time and 7,000 link reports, to about 70,000 others.

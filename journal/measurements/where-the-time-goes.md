@@ -68,8 +68,9 @@ or shared one machine with the third busiest payer and a busy payee, which had 1
 | 60,000/s. 8f61887e: 1.7, 24.4 s | | 1.0 s | 4.3 s | 4.5, 20.1, 9.2 s | 2 s |
 | 100,000/s. 8f61887e: 22.4 s | | 2.0 s | 15.7 s | 22.8, 16.1 s | 2 s |
 
-In the run of `false-objections`, 160 nodes did not answer. The cause is unknown, and may be the script, whose hosts each computed the start time.
-Not run: a site's power loss, a key replacement during an upgrade, the other eight attacks, and rates above 100,000/s.
+In the run of `false-objections`, 160 nodes did not answer. That was probably the script, whose hosts each computed the start time.
+With one start time, 002b69ee saved every payment on a fourth set of machines, in one run of 20 s per attack. The p99 was 2.1 s for `false-objections`, 2.0 s for `hidden-parents`, 4.3 s for `censor` and `equivocators`, 5.1 s for `half-locks` and 11.6 s for `invalid-shares`.
+Not run: a site's power loss, a key replacement during an upgrade, the attacks `crash`, `stall` and `clock-errors`, and rates above 100,000/s.
 
 ## What stands in the way
 
@@ -77,7 +78,7 @@ Not run: a site's power loss, a key replacement during an upgrade, the other eig
 - **A return.** The median healthy machine is 90% busy for 4 s. The network accepts 58,000 connections (174,000 before), and the healthy sites send 37,000 messages per second about pairs' registers.
   The p50 is normal after 12 s, but the p99 only after 20 s.
 - **An upgrade.** The median machine is 60 to 90% busy and a tenth are saturated, with 5,000 connections per second. The p50 stays under 2 s, and the busiest payees wait longest.
-  Version 9 is not active yet, so no leader leaves a starved machine. No run of this upgrade preceded the changes, so it may be a regression.
+  Version 9 is not active yet, so no leader leaves a starved machine. It is [no regression](upgrade-to-version-9.md#on-many-machines).
 - **High rates.** The p50 stays under 0.9 s, and the result depends on the seed, which chooses the busiest payees. At 60,000/s, one seed gave 1.0 to 1.2 s in four runs, and another 20 s, or 24 s with 8f61887e.
   The cause was not traced. The busiest members' leaders run for under half of the time, and wait for a core for up to 1,000 ms per second. A feed has about 650 bytes of JSON per event, so the load machines' tunnels are suspects too.
 - **A handover.** After one, a busy payee's payments waited for up to 5 s, probably for the receipts that its new leader had missed. So the limits for handovers must stay low.
