@@ -1,5 +1,6 @@
 //! The ledger's state, and the execution of one block.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Signer;
@@ -14,6 +15,7 @@ use kupari_types::{
 };
 
 use crate::account::Account;
+use crate::frozen_seal::FrozenSeal;
 use crate::light::LightState;
 use crate::settlement::{MaturedCut, SettlementQueue};
 use crate::transfers::{TransferLog, merge_transfers};
@@ -131,6 +133,7 @@ pub struct ContractState {
     pub(crate) governance: Governance,
     pub(crate) light: LightState,
     pub(crate) sealed_rows: SealedRows,
+    pub(crate) frozen_seals: BTreeMap<AccountId, FrozenSeal>,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -197,6 +200,7 @@ impl Contract {
             legacy_restore: v7::RestoreState::default(),
             governance: Governance::clone(&view.governance),
             sealed_rows: SealedRows::default(),
+            frozen_seals: BTreeMap::new(),
             light: LightState::from_views(&membership, &view.light),
         };
         Self::from_state(membership, signer, state, merge_transfers(earlier_transfers, view))
@@ -378,6 +382,7 @@ impl Contract {
             Transaction::UploadCheckpoint(part) => self.add_checkpoint_part(get_sender(), part),
             Transaction::OpenLightAccounts(applications) => self.open_light_accounts(applications),
             Transaction::ReportSeals(reports) => Ok(self.add_reports(get_sender(), reports)),
+            Transaction::ReportClaims(reports) => Ok(self.add_claim_reports(get_sender(), reports)),
             Transaction::Deposit { .. }
             | Transaction::Credit { .. }
             | Transaction::AliasedTransfer { .. } => {

@@ -259,6 +259,7 @@ fn is_report(transaction: &Transaction) -> bool {
         Transaction::SubmitLocks { .. }
             | Transaction::SubmitLightLocks(_)
             | Transaction::ReportSeals(_)
+            | Transaction::ReportClaims(_)
             | Transaction::ReportHandover { .. }
             | Transaction::DemandSeals(_)
     )

@@ -136,6 +136,7 @@ impl Contract {
         state.lineage.mark_restore(height + 1, epoch);
         state.checkpoint_height = height + 1;
         state.legacy_restore = Default::default();
+        state.frozen_seals.clear();
         // The reports were made against a cut that the rebuilt one may not cover.
         let governance = &mut state.governance;
         (governance.reporters, governance.demands, governance.demanded_seals) = Default::default();

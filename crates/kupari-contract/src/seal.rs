@@ -9,6 +9,8 @@
 //!
 //! Without a quorum the seal ends with the closing window. That assumes that one honest endorser of
 //! each certified header reaches the ledger within the window.
+//!
+//! `frozen_seal.rs` narrows the candidates of a payer whose key is frozen.
 
 use std::sync::Arc;
 
@@ -27,9 +29,9 @@ pub(crate) const REQUEST_INTERVAL_BLOCKS: u64 = 8;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seal {
     pub(crate) start_height: u64,
-    reporters: MemberSet,
+    pub(crate) reporters: MemberSet,
     /// The valid, funded batches above the accepted head, without a skip. Empty after a fork.
-    candidates: Vec<Arc<Batch>>,
+    pub(crate) candidates: Vec<Arc<Batch>>,
 }
 
 impl Seal {
@@ -97,29 +99,15 @@ impl Contract {
         }
         let has_advanced = self.merge_checkpoint(head.map_or(&[], std::slice::from_ref))?;
         let batches = self.select_valid_batches(payer, batches);
+        let (batches, has_kept) = self.filter_frozen_batches(sender, payer, batches);
         let account = &mut self.state.accounts[payer];
-        let (Some(seal), Some(last)) = (&mut account.seal, batches.last()) else {
-            return Ok(has_advanced);
-        };
-        if let Some(reservation) = &mut account.reservation {
-            let was_covered = reservation.covers(last.header());
-            reservation.extend(last.header());
-            return Ok(has_advanced || !was_covered);
+        let seal = account.seal.as_mut().expect("only the end of a block ends a seal");
+        let (has_added, proof) =
+            merge_candidates(&mut seal.candidates, &mut account.reservation, batches);
+        if let Some(proof) = proof {
+            self.slash_offenders(&proof, Some(sender));
         }
-        let mut pairs = seal.candidates.iter().zip(batches);
-        let Some((known, new)) = pairs.find(|(known, new)| known.digest() != new.digest()) else {
-            let new_batches = batches.get(seal.candidates.len()..).unwrap_or_default();
-            seal.candidates.extend_from_slice(new_batches);
-            return Ok(has_advanced || !new_batches.is_empty());
-        };
-        let proof =
-            FraudProof::DoubleSpend(Box::new([known, new].map(|batch| batch.signed().clone())));
-        let reservation = account.reservation.insert(Reservation::default());
-        for batch in std::mem::take(&mut seal.candidates).iter().chain(batches) {
-            reservation.extend(batch.header());
-        }
-        self.slash_offenders(&proof, Some(sender));
-        Ok(true)
+        Ok(has_advanced || has_kept || has_added)
     }
 
     /// Like [`Contract::add_locks`] for each of `submissions`. One with an invalid head has no effect.
@@ -178,6 +166,7 @@ impl Contract {
 
     /// Ends the seals that have enough reports, or whose closing window ends in this block.
     pub(crate) fn finish_seals(&mut self) {
+        self.advance_frozen_seals();
         let (membership, height) = (self.membership.clone(), self.state.height);
         let window = membership.config.genesis().parameters.closing_window_blocks;
         let light = self.state.light.views.clone();
@@ -199,6 +188,7 @@ impl Contract {
     }
 
     fn finish_seal(&mut self, payer: AccountId) {
+        self.finish_frozen_seal(payer);
         let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
         let account = &mut state.accounts[payer];
         let candidates = account.seal.take().map_or_else(Vec::new, |seal| seal.candidates);
@@ -247,9 +237,36 @@ impl Contract {
     }
 }
 
+/// Adds the chain `batches` to `candidates`, or after a fork to `reservation`. Both chains start at the accepted head.
+/// Returns whether anything changed, and the proof of a new fork.
+pub(crate) fn merge_candidates(
+    candidates: &mut Vec<Arc<Batch>>,
+    reservation: &mut Option<Reservation>,
+    batches: &[Arc<Batch>],
+) -> (bool, Option<FraudProof>) {
+    let Some(last) = batches.last() else { return (false, None) };
+    if let Some(reservation) = reservation {
+        let was_covered = reservation.covers(last.header());
+        reservation.extend(last.header());
+        return (!was_covered, None);
+    }
+    let mut pairs = candidates.iter().zip(batches);
+    let Some((known, new)) = pairs.find(|(known, new)| known.digest() != new.digest()) else {
+        let new_batches = batches.get(candidates.len()..).unwrap_or_default();
+        candidates.extend_from_slice(new_batches);
+        return (!new_batches.is_empty(), None);
+    };
+    let proof = FraudProof::DoubleSpend(Box::new([known, new].map(|batch| batch.signed().clone())));
+    let reservation = reservation.insert(Reservation::default());
+    for batch in std::mem::take(candidates).iter().chain(batches) {
+        reservation.extend(batch.header());
+    }
+    (true, Some(proof))
+}
+
 /// Returns the part of the chain `batches` that is above the head of `payer` in `cut`, or nothing
 /// if the chain does not pass through that head.
-fn select_descendants<'a>(
+pub(crate) fn select_descendants<'a>(
     batches: &'a [Arc<Batch>],
     cut: &Cut,
     payer: AccountId,

@@ -62,6 +62,7 @@ implement_state_encoding! {
     ],
     version_9: [
         sealed_rows,
+        frozen_seals,
     ],
 }
 

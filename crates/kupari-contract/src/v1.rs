@@ -97,6 +97,7 @@ impl ContractState {
             legacy_restore: Default::default(),
             governance: Default::default(),
             sealed_rows: Default::default(),
+            frozen_seals: Default::default(),
             light: Default::default(),
         };
         Contract::from_state(membership, signer, state, transfers)

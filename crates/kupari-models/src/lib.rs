@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod claims;
 mod demands;
 mod handover;
 mod keys;

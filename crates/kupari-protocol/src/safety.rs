@@ -39,7 +39,7 @@ pub(crate) use self::epochs::Marks;
 pub(crate) use self::locked_chain::LockedChain;
 pub(crate) use self::reduction::PartialEndorsement;
 pub(crate) use self::released_headers::ReleasedHeaders;
-pub(crate) use self::report::{ReportPermit, select_candidates};
+pub(crate) use self::report::{MAX_CLAIMED_SEAL_COUNT, ReportPermit, select_candidates};
 pub(crate) use self::session::{AncestorPermit, HeaderPermit, Session};
 
 /// The `view_age_ms` of a member without a bound on the ledger's height. Such a view is stale.

@@ -18,8 +18,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::Limits;
-use kupari_types::ledger::{FraudProof, LedgerView, ReplicaId, Transaction};
-use kupari_types::{AccountId, CutEntry, HeadIndexes, Membership, Parameters, Time};
+use kupari_types::ledger::{FraudProof, LedgerView, MAX_CLAIM_COUNT, ReplicaId, Transaction};
+use kupari_types::{
+    AccountId, CutEntry, Digest, Generation, HeadIndexes, Membership, Parameters, Time,
+};
+
+use crate::safety::MAX_CLAIMED_SEAL_COUNT;
 
 use self::differences::{Differences, Outflows};
 pub use self::ledger_heads::{LedgerHeads, MissingHeads};
@@ -347,7 +351,7 @@ impl Watcher {
                 });
             }
         }
-        let report_bytes = Limits::compute_signed_size(&Transaction::ReportSeals(reports));
+        let report_bytes = compute_max_report_bytes(view, reports);
         // A member's nodes choose alike, and the ledger counts equal transactions once.
         let seed = view.height << u16::BITS | u64::from(self.member.0);
         let limits = Limits::from_membership(&self.membership);
@@ -583,4 +587,14 @@ impl Watcher {
     fn get_parameters(&self) -> Parameters {
         self.membership.config.genesis().parameters
     }
+}
+
+/// Bounds the size of the member's report on `seals`, which are all those of `view`.
+fn compute_max_report_bytes(view: &LedgerView, seals: Vec<(AccountId, Generation)>) -> usize {
+    let frozen = seals.iter().filter(|&&(payer, _)| view.governance.is_sealing_frozen_key(payer));
+    let claim_bytes = match frozen.take(MAX_CLAIMED_SEAL_COUNT).count() {
+        0 => 0,
+        count => count * MAX_CLAIM_COUNT * size_of::<Digest>() + seals.len() * size_of::<u32>(),
+    };
+    Limits::compute_signed_size(&Transaction::ReportSeals(seals)) + claim_bytes
 }

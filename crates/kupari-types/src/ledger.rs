@@ -263,6 +263,20 @@ pub struct CheckpointPart {
     pub entries: Vec<CutEntry>,
 }
 
+/// The most claims in a [`ClaimReport`]: a window, and a header that contests its first one.
+pub const MAX_CLAIM_COUNT: usize = crate::MAX_LOCKED_HEADERS + 1;
+
+/// One seal's part of a [`Transaction::ReportClaims`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimReport {
+    /// The owner of the chain.
+    pub payer: AccountId,
+    /// The sender endorses no header below this generation any more, and the ledger has its head.
+    pub generation: Generation,
+    /// The digests of the sender's locks that the seal lacks. Only the seal of a frozen key takes any.
+    pub claims: Vec<Digest>,
+}
+
 /// The fields of a [`Transaction::SubmitLocks`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the transaction documents the fields")]
@@ -385,6 +399,8 @@ pub enum Transaction {
     ReplaceNodeKey(SignedOwnerRequest, KeyProof),
     /// A `ConfirmApplication` with its [`Application::endorsement`]. From format version 9 on, only this form counts.
     ConfirmEndorsedApplication(Box<Application>, Endorsement),
+    /// A `ReportSeals` that names the locks which the ledger lacks. It needs format version 9.
+    ReportClaims(Vec<ClaimReport>),
 }
 
 impl Transaction {
@@ -417,6 +433,7 @@ impl Transaction {
         match self {
             Self::ReplaceNodeKey(..) | Self::ConfirmEndorsedApplication(..) => needs_key_proofs,
             Self::ConfirmApplication(_) => !needs_key_proofs,
+            Self::ReportClaims(_) => active_version >= 9,
             Self::Owner(signed) => !needs_key_proofs || signed.request.find_node_keys().is_none(),
             _ => true,
         }

@@ -7,6 +7,7 @@ mod closing;
 mod dishonest_member;
 mod fixture;
 mod fraud;
+mod frozen_seals;
 mod generated;
 mod handovers;
 mod inclusion;

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{AccountId, Batch};
+use kupari_types::ledger::{AccountStatus, ClaimReport, Transaction};
+use kupari_types::{AccountId, Batch, Header};
 
 use super::Voter;
 
 /// The most seals in one report, which keeps it within the size of a transaction.
 const MAX_REPORT_COUNT: usize = 16_384;
+/// The most seals with claims in one report, which keeps it within the member's share of the seal lane.
+pub(crate) const MAX_CLAIMED_SEAL_COUNT: usize = 2;
 
 /// The right to report on seals or a handover, once the view that it rests on is committed. From then on
 /// no leader of the member endorses the sealed generations or the stopped epochs.
@@ -38,22 +40,43 @@ impl Voter<'_> {
         let committee = self.membership.get_current_committee();
         let window = self.membership.config.genesis().parameters.closing_window_blocks;
         let accounts = self.view.iter_sealing_accounts();
-        let reportable = accounts.filter(|&(payer, account)| {
-            let Some(seal) = &account.seal else { return false };
+        let reportable = accounts.filter_map(|(payer, account)| {
+            let seal = account.seal.as_ref()?;
             let has_quorum = committee.has_quorum(&seal.reporters);
             let is_abandoned = unsettleable_payers.contains(&payer)
                 && seal.start_height.saturating_add(window) <= self.view.height;
-            committee.contains(member)
+            let may_report = committee.contains(member)
                 && !seal.reporters.contains(member)
                 && !self.is_rollback_unchecked
-                && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum)
-                && (self.is_chain_on_ledger(payer) || is_abandoned)
+                && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum);
+            let claims = if !may_report {
+                return None;
+            } else if self.is_chain_on_ledger(payer) || is_abandoned {
+                Vec::new()
+            } else if self.is_head_on_ledger(payer)
+                && self.view.governance.is_sealing_frozen_key(payer)
+            {
+                self.iter_missing_locks(payer).map(Header::compute_digest).collect()
+            } else {
+                return None;
+            };
+            Some(ClaimReport { payer, generation: account.generation, claims })
         });
-        let reports: Vec<_> = reportable
-            .map(|(payer, account)| (payer, account.generation))
-            .take(MAX_REPORT_COUNT)
-            .collect();
-        (!reports.is_empty()).then_some(ReportPermit(Transaction::ReportSeals(reports)))
+        let (mut reports, mut claimed): (Vec<_>, Vec<_>) =
+            reportable.partition(|report| report.claims.is_empty());
+        reports.truncate(MAX_REPORT_COUNT);
+        if claimed.is_empty() {
+            let reports = Vec::from_iter(reports.iter().map(|it| (it.payer, it.generation)));
+            return (!reports.is_empty())
+                .then_some(ReportPermit(Transaction::ReportSeals(reports)));
+        }
+        // Each block has its turn at other seals, so that stalled ones displace none.
+        let offset =
+            (self.view.height as usize).wrapping_mul(MAX_CLAIMED_SEAL_COUNT) % claimed.len();
+        claimed.rotate_left(offset);
+        reports.extend(claimed.into_iter().take(MAX_CLAIMED_SEAL_COUNT));
+        reports.sort_by_key(|report| report.payer);
+        Some(ReportPermit(Transaction::ReportClaims(reports)))
     }
 
     /// Returns whether the head of `payer` is from the seal that closed its account, or a later one.
@@ -68,13 +91,21 @@ impl Voter<'_> {
     }
 
     fn is_chain_on_ledger(&self, payer: AccountId) -> bool {
+        self.is_head_on_ledger(payer) && self.iter_missing_locks(payer).next().is_none()
+    }
+
+    fn is_head_on_ledger(&self, payer: AccountId) -> bool {
+        self.cut.get_index(payer) == self.view.get_account(payer).accepted_index
+    }
+
+    /// Iterates over the headers of `payer` that the member may have endorsed, and that its seal lacks.
+    fn iter_missing_locks(&self, payer: AccountId) -> impl Iterator<Item = &Header> {
         let (chain, account) = (&self.locks[payer], self.view.get_account(payer));
         let candidates = select_candidates(&chain.batches, self.get_outflow_limit(payer));
         let contested = chain.contested_by.iter().map(|signed| &signed.header);
-        let mut headers = (candidates.iter().map(|batch| batch.header()))
-            .chain(contested.filter(|header| !header.is_skip()));
-        self.cut.get_index(payer) == account.accepted_index
-            && headers.all(|header| account.has_candidate(header))
+        (candidates.iter().map(|batch| batch.header()))
+            .chain(contested.filter(|header| !header.is_skip()))
+            .filter(|header| !account.has_candidate(header))
     }
 }
 

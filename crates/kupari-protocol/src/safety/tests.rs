@@ -4,7 +4,9 @@ mod light;
 
 use std::sync::Arc;
 
-use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SealView};
+use kupari_types::ledger::{
+    AccountStatus, AccountView, ClaimReport, EvidenceExpiry, Reservation, SealView, Transaction,
+};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
     Batch, ChainTip, Digest, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS, PaymentList, legacy,
@@ -395,6 +397,27 @@ fn report_waits_until_the_ledger_has_the_head_and_every_lock() {
         fixture.account_mut().seal.as_mut().unwrap().candidates.push(digest);
     }
     assert!(fixture.can_report());
+    fixture.account_mut().accepted_index -= 1;
+    assert!(!fixture.can_report());
+}
+
+#[test]
+fn report_on_a_frozen_key_claims_the_missing_locks_once_the_ledger_has_the_head() {
+    let mut fixture = Fixture::new();
+    let digests = [1, 2].map(|amount| {
+        let batch = fixture.create_payments(&[amount]);
+        fixture.endorse(&batch).unwrap();
+        *batch.digest()
+    });
+    fixture.start_seal();
+    fixture.account_mut().seal.as_mut().unwrap().candidates.push(digests[0]);
+    let expiry = EvidenceExpiry { account: PAYER, generation: 1, height: None };
+    Arc::make_mut(&mut fixture.view.governance).evidence_expiries.push(expiry);
+    assert!(!fixture.can_report(), "format version 8 has no claims");
+    Arc::make_mut(&mut fixture.view.governance).upgrade.active_version = 9;
+    let permit = fixture.get_voter().permit_reports(MEMBER, &Default::default()).unwrap();
+    let expected = ClaimReport { payer: PAYER, generation: 1, claims: vec![digests[1]] };
+    assert_eq!(permit.into_transaction(), Transaction::ReportClaims(vec![expected]));
     fixture.account_mut().accepted_index -= 1;
     assert!(!fixture.can_report());
 }

@@ -248,6 +248,12 @@ impl Governance {
             && self.request_refill_heights.get(&account).is_none_or(|&it| it <= last_height)
     }
 
+    /// Returns whether the key of `account` was frozen before the end of its seal, which then takes only claimed batches.
+    pub fn is_sealing_frozen_key(&self, account: AccountId) -> bool {
+        self.upgrade.is_version_9_active()
+            && self.evidence_expiries.iter().any(|it| it.account == account && it.height.is_none())
+    }
+
     /// Returns the block since which a required handover has made no progress, if there is one.
     pub fn find_stall_height(&self) -> Option<u64> {
         if self.roster.is_joint() { Some(self.epoch_height) } else { self.stall_height }

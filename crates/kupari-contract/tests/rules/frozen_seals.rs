@@ -1,0 +1,128 @@
+//! What the seal of a frozen key executes. Of seven members, `PAYER` is frozen and `THIEF` has its key.
+
+use kupari_contract::DENIAL_BLOCK_COUNT;
+use kupari_types::crypto::SecretKeys;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{ClaimReport, OwnerAction, Transaction};
+use kupari_types::{AccountId, Batch, Cut};
+
+use crate::fixture::*;
+
+const THIEF: AccountId = AccountId(6);
+const HONEST_INDEXES: [u32; 5] = [1, 2, 3, 4, 5];
+const PENDING_AMOUNT: u64 = 100;
+
+struct FrozenSeal {
+    fixture: Fixture,
+    /// The owner's batch from before the freeze.
+    pending: Batch,
+    /// The thief's child of `pending`, and its rival. Each spends the whole balance.
+    thefts: [Batch; 2],
+}
+
+impl FrozenSeal {
+    fn new() -> Self {
+        let mut fixture = Fixture::from_version(7, 9);
+        let (network, mut cut) = (&fixture.network, Cut::new(&fixture.network.membership));
+        network.pay(&mut cut, PAYER, &[]);
+        let checkpoint = fixture.create_checkpoint(&cut);
+        let rival = network.create_batch(&cut, PAYER, &[(THIEF, DEPOSIT)]);
+        let pending = network.pay(&mut cut, PAYER, &[(PAYEE, PENDING_AMOUNT)]);
+        let child = network.create_batch(&cut, PAYER, &[(THIEF, DEPOSIT - PENDING_AMOUNT)]);
+        fixture.assert_applied(PAYEE, checkpoint);
+        let owner_key = Some(SecretKeys::from_seed(&[1; 32]).get_public_key());
+        fixture.execute_request(PAYER, OwnerAction::ChangeNodeKey { owner_key, node_keys: None });
+        Self { fixture, pending, thefts: [child, rival] }
+    }
+
+    fn report_claims(&mut self, indexes: impl IntoIterator<Item = u32>, batches: &[Batch]) {
+        let claims = batches.iter().map(|batch| *batch.digest()).collect();
+        let report = ClaimReport { payer: PAYER, generation: 1, claims };
+        self.fixture.submit_from_each(indexes, Transaction::ReportClaims(vec![report]));
+        let state = self.fixture.ledger.contract().state();
+        assert_eq!(decode(&encode(state)).ok().as_ref(), Some(state));
+    }
+
+    /// Returns the number of candidates afterwards.
+    fn submit_locks(&mut self, sender: AccountId, batches: &[Batch]) -> usize {
+        self.fixture.execute_transaction(sender, create_locks(batches));
+        self.fixture.get_account(PAYER).seal.as_ref().unwrap().candidates.len()
+    }
+
+    /// Returns the executed and the reserved outflow of the seal, which must have ended.
+    fn get_outcome(&self) -> (u128, Option<u128>) {
+        let account = self.fixture.get_account(PAYER);
+        assert_eq!(account.seal, None);
+        (account.accepted_outflow, account.reservation.map(|it| it.outflow))
+    }
+}
+
+#[test]
+fn batch_that_only_the_thief_holds_is_neither_executed_nor_reserved() {
+    for has_fork in [false, true] {
+        let mut seal = FrozenSeal::new();
+        let (pending, [_, rival]) = ([seal.pending.clone()], seal.thefts.clone().map(|it| [it]));
+        seal.report_claims([THIEF.0], &rival);
+        seal.fixture.assert_applied(THIEF, create_locks(&rival));
+        if has_fork {
+            seal.submit_locks(THIEF, &pending);
+        }
+        seal.report_claims(HONEST_INDEXES, &[]);
+        assert_eq!(seal.get_outcome(), (0, None));
+    }
+}
+
+#[test]
+fn batch_that_may_be_certified_is_executed_without_the_thiefs_additions() {
+    let mut seal = FrozenSeal::new();
+    let (pending, [child, rival]) = (seal.pending.clone(), seal.thefts.clone());
+    let chain = [pending, child];
+    seal.report_claims([1, 2], &chain[..1]);
+    seal.report_claims([THIEF.0], &chain);
+    assert_eq!(seal.submit_locks(THIEF, &chain), 1);
+    assert_eq!(seal.submit_locks(THIEF, &[rival]), 1);
+    seal.report_claims(HONEST_INDEXES, &[]);
+    assert_eq!(seal.get_outcome(), (PENDING_AMOUNT.into(), None));
+}
+
+#[test]
+fn single_claim_holds_the_seal_until_its_batch_is_a_candidate() {
+    let mut seal = FrozenSeal::new();
+    let chain = [seal.pending.clone(), seal.thefts[0].clone()];
+    seal.report_claims([THIEF.0], &[seal.thefts[1].clone()]);
+    seal.report_claims([1], &chain[..1]);
+    seal.report_claims([2, 3, 4], &[]);
+    seal.fixture.produce_blocks(DENIAL_BLOCK_COUNT - 2);
+    assert_eq!(seal.submit_locks(AccountId(1), &chain[..1]), 0);
+    assert_eq!(seal.submit_locks(THIEF, &chain), 1);
+    seal.report_claims([1, 5], &[]);
+    assert_eq!(seal.get_outcome(), (PENDING_AMOUNT.into(), None));
+}
+
+#[test]
+fn reports_whose_claims_are_denied_end_the_seal() {
+    let mut seal = FrozenSeal::new();
+    let (pending, rival) = ([seal.pending.clone()], [seal.thefts[1].clone()]);
+    seal.report_claims([1], &pending);
+    seal.report_claims([THIEF.0], &rival);
+    seal.report_claims([2, 3, 4], &[]);
+    assert!(seal.fixture.get_account(PAYER).seal.is_some());
+    seal.report_claims([5], &[]);
+    assert_eq!(seal.get_outcome(), (0, None));
+}
+
+#[test]
+fn seal_without_a_quorum_keeps_what_one_member_has_submitted() {
+    for has_fork in [false, true] {
+        let mut seal = FrozenSeal::new();
+        let (pending, rival) = ([seal.pending.clone()], [seal.thefts[1].clone()]);
+        assert_eq!(seal.submit_locks(AccountId(1), &pending), 0);
+        if has_fork {
+            seal.submit_locks(AccountId(2), &rival);
+        }
+        seal.fixture.produce_blocks(CLOSING_WINDOW);
+        let expected =
+            if has_fork { (0, Some(DEPOSIT.into())) } else { (PENDING_AMOUNT.into(), None) };
+        assert_eq!(seal.get_outcome(), expected);
+    }
+}
