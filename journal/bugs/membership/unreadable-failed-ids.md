@@ -15,7 +15,7 @@ Padding uses the existing record `RecoverFailedIds`, so it works in format versi
 
 **Cost.** Padding is up to 256 KiB per event at each member (calculated). After a lost key, each later loss of all disks needs a reconciliation, unless the log was empty before. So does a second lost key.
 
-**Still open.** The tag's key is the first secret, which a thief keeps. A thief's complete log with a valid tag can replace real cancellations at the backup replicas without a gap.
+**Still open.** Before format version 9, [a thief can still replace or forge copies](../recovery/replaced-key-forges-failed-ids.md).
 Until format version 9 is active, a thief's copy with a count above 2^48 cannot be replaced, so the firm's cancellations get no answer. `member sign` shows a request without secrets, but cannot detect false ones.
 
 **Tests.** In `keys/`: `forged_copy_erases_cancellations_after_lost_key`, `lost_key_forgets_recovered_cancellations`, `thief_copy_gets_honest_members_banned` and `thief_copy_aborts_node_after_replacement`. Two unit tests in `payments/failure_backup/tests.rs`.

@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --kept-data
-# open: --kept-data --no-operator
+# fixed: --kept-data --no-operator
 """One message from a thief of a node key keeps the firm from paying after the runbook's freeze and replacement.
 
 The thief stores a log of failed ids with a random tag at the other members. The firm freezes the key, rebuilds its

@@ -41,15 +41,16 @@ pub(super) fn encrypt_item<T: BackupPlaintext>(step: &mut Step, item: &T) -> Byt
     bytes.into()
 }
 
-/// Returns `None` unless this member encrypted `bytes`, with its present node key or an earlier one.
-pub(super) fn decrypt_item<T: BackupPlaintext>(step: &Step, bytes: &[u8]) -> Option<T> {
+/// Returns `None` unless `bytes` were encrypted with the member's present node key or an earlier one.
+///
+/// The flag is true for the present key. An earlier one may be stolen, so it authenticates nothing.
+pub(super) fn decrypt_item<T: BackupPlaintext>(step: &Step, bytes: &[u8]) -> Option<(T, bool)> {
     let (ciphertext, salt) = bytes.split_last_chunk()?;
-    step.secrets.iter().rev().find_map(|secret| {
-        let (key, nonce) = derive_key(secret, salt);
-        decode(
-            key.open_in_place(nonce, Aad::from(T::ASSOCIATED_DATA), &mut ciphertext.to_vec())
-                .ok()?,
-        )
-        .ok()
+    step.secrets.iter().rev().enumerate().find_map(|(age, secret)| {
+        let ((key, nonce), aad) = (derive_key(secret, salt), Aad::from(T::ASSOCIATED_DATA));
+        Some((
+            decode(key.open_in_place(nonce, aad, &mut ciphertext.to_vec()).ok()?).ok()?,
+            age == 0,
+        ))
     })
 }

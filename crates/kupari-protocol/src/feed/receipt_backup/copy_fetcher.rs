@@ -2,13 +2,14 @@
 //!
 //! The copies may exceed the memory. So a member is asked for more of one payee's only once the recovery
 //! has passed those that it has sent. Segments have the member itself as their payee. Of each, the recovery
-//! takes at once what continues the history, and drops the rest.
+//! takes what continues the history, and drops the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_types::{AccountId, MAX_MEMBER_COUNT};
 
 use super::cipher::decrypt_item;
+use super::item_queue::{ItemQueue, ReturnedItem};
 use super::segment::{SEGMENT_BYTES, Segment};
 use super::{BackupBody, BackupItem};
 use crate::history::ReceiptCopy;
@@ -49,7 +50,7 @@ fn get_covered_sequence(step: &Step, payee: AccountId) -> u64 {
 
 impl CopyFetcher {
     /// `payees` are those whose payments the history lacks.
-    pub fn advance(&mut self, step: &mut Step, payees: &[AccountId]) {
+    pub fn advance(&mut self, step: &mut Step, payees: &[AccountId], queue: &ItemQueue) {
         let segment_sequence = payees.iter().map(|&payee| get_covered_sequence(step, payee)).min();
         // Until the recovery ends, the cut may lack a batch, and no receipt is recorded.
         let segment_payee = step.state().recovery().is_none().then_some(step.member);
@@ -66,6 +67,7 @@ impl CopyFetcher {
         self.holders.retain(|&peer, holder| {
             let is_due = holder.next_query_ms <= now_ms
                 && step.peers.is_connected(peer)
+                && !queue.has_items_of(peer)
                 && !step.is_backlogged();
             let mut query = Vec::new();
             for (&payee, scan) in &mut holder.scans {
@@ -101,7 +103,7 @@ impl CopyFetcher {
         step: &Step,
         peer: AccountId,
         pages: Vec<CopyPage>,
-    ) -> Vec<BackupItem> {
+    ) -> Vec<ReturnedItem> {
         let (Some(holder), mut items) = (self.holders.get_mut(&peer), Vec::new()) else {
             return Vec::new();
         };
@@ -125,11 +127,11 @@ impl CopyFetcher {
                 next_sequence > from_sequence
             } else {
                 let valid_items =
-                    copies.iter().filter_map(|it| decrypt_item::<BackupItem>(step, &it.ciphertext));
+                    copies.iter().filter_map(|it| ReturnedItem::decrypt(step, &it.ciphertext));
                 let count = items.len();
                 items.extend(
                     valid_items
-                        .filter(|item| item.payee == payee && item.ends_after(from_sequence)),
+                        .filter(|it| it.item.payee == payee && it.item.ends_after(from_sequence)),
                 );
                 items.len() > count
             };
@@ -164,20 +166,29 @@ fn expand_segments(
     step: &Step,
     copies: &[ReceiptCopy],
     from_sequence: u64,
-    items: &mut Vec<BackupItem>,
+    items: &mut Vec<ReturnedItem>,
 ) -> u64 {
-    let (mut next_sequence, mut totals, mut byte_count) = (from_sequence, BTreeMap::new(), 0);
+    let (mut next_sequence, mut byte_count) = (from_sequence, 0);
     for copy in copies {
         // An honest page ends with the segment at which it reaches this size.
         if byte_count >= SEGMENT_BYTES {
             break;
         }
         byte_count += copy.ciphertext.len();
-        let Some(segment) = decrypt_item::<Segment>(step, &copy.ciphertext) else { continue };
+        let decrypted = decrypt_item::<Segment>(step, &copy.ciphertext);
+        let Some((segment, is_authentic)) =
+            decrypted.filter(|it| it.0.next_sequence == copy.next_sequence)
+        else {
+            continue;
+        };
         next_sequence = next_sequence.max(segment.next_sequence);
-        for receipt in segment.select_receipts(step.state(), step.member, &mut totals) {
-            let (payee, total_before) = (receipt.payee, receipt.get_total_before().unwrap_or(0));
-            items.push(BackupItem { payee, total_before, body: BackupBody::Saved(receipt) });
+        for receipt in segment.list_receipts(step.state()) {
+            let item = BackupItem {
+                payee: receipt.payee,
+                total_before: 0,
+                body: BackupBody::Saved(receipt),
+            };
+            items.push(ReturnedItem { item, is_authentic, is_from_segment: true });
         }
     }
     next_sequence

@@ -1,6 +1,5 @@
 //! Consecutive saved batches of the member, in the form that its successors store.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -106,14 +105,8 @@ fn create_item(entry: &HistoryEntry) -> Option<SegmentItem> {
 }
 
 impl Segment {
-    /// Returns the receipts that continue the history of `state` without a gap. `totals` has, by payee, the total
-    /// after the receipts that were selected before.
-    pub fn select_receipts(
-        self,
-        state: &MemberState,
-        member: AccountId,
-        totals: &mut BTreeMap<AccountId, u64>,
-    ) -> Vec<Receipt> {
+    /// Returns the unverified receipts with payments that the history of `state` may lack.
+    pub fn list_receipts(self, state: &MemberState) -> Vec<Receipt> {
         let is_needed = |payee: AccountId, end_sequence: u64| {
             payee.index() < state.get_coverages(Outgoing).members().len()
                 && state.get_uncovered_amount(Outgoing, payee) > 0
@@ -130,19 +123,6 @@ impl Segment {
             SegmentItem::Recovered(it) if is_needed(it.payee, it.get_sequences().end) => vec![it],
             _ => Vec::new(),
         };
-        let skip_covered_payments = |receipt: Receipt| {
-            let next_sequence = state.get_coverage(Outgoing, receipt.payee).next_sequence;
-            receipt.skip_payments(next_sequence)
-        };
-        let is_next = |receipt: &Receipt| {
-            let payee = receipt.payee;
-            let total = totals.entry(payee).or_insert(state.get_coverage(Outgoing, payee).total);
-            let amount = u64::try_from(receipt.compute_amount()).unwrap_or(u64::MAX);
-            let is_next = receipt.payer() == member && receipt.get_total_before() == Some(*total);
-            *total = total.saturating_add(if is_next { amount } else { 0 });
-            is_next
-        };
-        let receipts = self.items.into_iter().flat_map(list_receipts);
-        receipts.flat_map(skip_covered_payments).filter(is_next).collect()
+        self.items.into_iter().flat_map(list_receipts).collect()
     }
 }

@@ -1,4 +1,8 @@
 //! Stores the other members' logs of failed ids, and returns them.
+//!
+//! Since version 9, a copy under the same node key must keep every stored entry that it does not evict. A thief of that
+//! key can therefore remove a cancellation only by leaving a gap, which holds the owner's payments. An honest owner
+//! whose log has diverged in a rollback gets the stored copy, and appends what it lacks.
 
 use kupari_types::AccountId;
 use kupari_types::encoding::get_encoded_size;
@@ -29,9 +33,21 @@ pub(crate) fn store_suffix(
     if !suffix.is_valid() {
         return Err(InvalidData("failed ids exceed their count"));
     }
-    let copy = is_ahead(stored, suffix.end).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
-    let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix) + get_encoded_size(&copy);
-    if stored.can_apply_suffix(&suffix, capacity) {
+    let is_applicable = stored.can_apply_suffix(&suffix, capacity);
+    // An owner that has missed the activation repeats its request. A signed copy stays signed, because it may be on offer.
+    let is_refused = is_applicable
+        && step.is_version_9_active()
+        && (state.failure_signatures().contains_key(&owner) || {
+            let mut later = stored.clone();
+            later.apply_suffix(&suffix, capacity);
+            !stored.list_omitted_ids(&later).is_empty()
+        });
+    let copy = (is_refused || is_ahead(stored, suffix.end))
+        .then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
+    let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix)
+        + get_encoded_size(&copy)
+        + size_of::<u64>() * stored.ids.len() / WRITE_COST_FACTOR;
+    if is_applicable && !is_refused {
         let record = PaymentsRecord::StoreFailedIds(owner, suffix);
         if is_urgent { step.record(record) } else { step.record_lazily(record) }
     }
@@ -52,20 +68,18 @@ pub(crate) fn store_signed_suffix(
         return store_suffix(step, failure_backup, owner, signed.suffix, is_urgent);
     }
     let (stored, end) = (step.state().get_failure_log(owner), signed.suffix.end);
-    let copy = is_ahead(stored, end).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
+    let stored_key_version =
+        step.state().failure_signatures().get(&owner).map_or(0, |it| it.key_version);
+    let omits_ids = signed.signature.key_version == stored_key_version
+        && signed.complete_copy(stored).is_some_and(|it| !stored.list_omitted_ids(&it).is_empty());
+    let copy =
+        (omits_ids || is_ahead(stored, end)).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
     let byte_count = WRITE_COST_FACTOR * get_encoded_size(&signed)
         + get_encoded_size(&copy)
         + size_of::<u64>() * stored.ids.len() / WRITE_COST_FACTOR;
     // The owner may have missed some admissions.
     let max_length = 2 * step.state().get_failure_capacity();
-    // A thief of a replaced key may have stored an unsigned copy with any count.
-    let replaces_unsigned_copy = signed.signature.key_version > 0
-        && end.count > 0
-        && !step.state().failure_signatures().contains_key(&owner);
-    let is_stored = match replaces_unsigned_copy {
-        true => store_signed_copy(step, owner, signed, max_length, is_urgent),
-        false => store_verified_copy(step, owner, signed, max_length, is_urgent),
-    };
+    let is_stored = !omits_ids && store_verified_copy(step, owner, signed, max_length, is_urgent);
     if committee_version >= step.membership.get_next_committee_version()
         || failure_backup.handover.admit_stale_owner(step, is_stored)
     {
@@ -85,22 +99,12 @@ pub(super) fn store_verified_copy(
     max_length: usize,
     is_urgent: bool,
 ) -> bool {
-    step.state().lacks_failure_copy(owner, signed.get_version())
-        && store_signed_copy(step, owner, signed, max_length, is_urgent)
-}
-
-/// Like [`store_verified_copy`], but also for a copy that is not later than the stored one.
-fn store_signed_copy(
-    step: &mut Step,
-    owner: AccountId,
-    signed: SignedSuffix,
-    max_length: usize,
-    is_urgent: bool,
-) -> bool {
-    let is_valid = signed.complete_copy(step.state().get_failure_log(owner)).is_some_and(|copy| {
-        copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
-            && signed.signature.verify_copy(&step.membership, owner, &copy)
-    });
+    let is_later = step.state().lacks_failure_copy(owner, signed.get_version());
+    let is_valid = is_later
+        && signed.complete_copy(step.state().get_failure_log(owner)).is_some_and(|copy| {
+            copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
+                && signed.signature.verify_copy(&step.membership, owner, &copy)
+        });
     if is_valid {
         let record = PaymentsRecord::StoreSignedFailedIds(owner, signed);
         if is_urgent { step.record(record) } else { step.record_lazily(record) }

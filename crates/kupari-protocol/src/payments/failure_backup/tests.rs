@@ -1,3 +1,5 @@
+mod stolen_keys;
+
 use kupari_types::crypto::{Endorsement, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::{TestNetwork, iter_mutations};
@@ -192,7 +194,7 @@ fn copy_from_before_an_admission_is_recovered() {
         copy.apply_suffix(&create_suffix_for(owner_member_count, &log, copy.end), capacity);
         assert_eq!(copy.ids.len(), MAX_FAILURE_CAPACITY + 1);
         let mut restored = create_step(&TestNetwork::new(34, 0));
-        restored.working.failure_key = FailureKey(Digest::default());
+        restored.secrets = vec![Digest::default()];
         let failure_backup = &mut create_backup(&restored);
         recover_failed_ids(&mut restored, failure_backup, AccountId(1), copy).unwrap();
         assert_eq!(restored.state().get_failure_log(OWNER).end, log.end);
@@ -309,6 +311,7 @@ fn forged_copy_with_a_valid_tag_hides_no_cancellation_and_overflows_no_count() {
         for (peer, copy) in [(1, forged), (2, genuine)] {
             recover_failed_ids(&mut step, &mut failure_backup, AccountId(peer), copy).unwrap();
         }
+        finish_recovery(&mut step, &mut failure_backup);
         step.record(PaymentsRecord::CancelId("later".to_owned()));
         let failure = step.working.failure_key.find_failure(step.state(), "0");
         assert_eq!(failure, Some(Failure::Cancelled));

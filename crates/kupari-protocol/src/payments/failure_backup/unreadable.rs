@@ -93,7 +93,7 @@ pub(super) fn handle_copy(
 ///
 /// One honest member may have the only copy under a lost key. A verified copy shows that an earlier recovery
 /// with the present key has handled that. From then on, f dishonest members cannot hold the payments.
-pub(crate) fn finish_recovery(step: &mut Step, failure_backup: &mut FailureBackup) {
+pub(super) fn finish_recovery(step: &mut Step, failure_backup: &mut FailureBackup) {
     let has_verified_copy = failure_backup.unreadable_copies.has_verified_copy;
     let tolerated_count = match may_lack_lost_key_ids(step) && !has_verified_copy {
         true => 0,
@@ -104,6 +104,10 @@ pub(crate) fn finish_recovery(step: &mut Step, failure_backup: &mut FailureBacku
 
 /// Records a gap if more than `tolerated_count` unverified copies may have entries that the log lacks.
 fn check_copies(step: &mut Step, failure_backup: &mut FailureBackup, tolerated_count: usize) {
+    // Intact disks lack nothing, and since version 9 the present key's copy replaces a longer one.
+    if step.is_version_9_active() && !step.state().is_rollback_reported() {
+        return;
+    }
     let log = step.state().get_failure_log(step.member);
     let UnreadableCopies { ends, has_recorded_gap, .. } = &mut failure_backup.unreadable_copies;
     ends.retain(|_, end| {

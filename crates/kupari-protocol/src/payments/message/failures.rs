@@ -1,6 +1,6 @@
 //! The log of a member's failed payment ids, in a form that other members can store but not read.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Digest;
@@ -131,6 +131,21 @@ impl FailureLog {
     pub(crate) fn has_gap_before(&self, other: &Self) -> bool {
         let count = other.get_start_count();
         count > self.get_start_count() && self.find_position(count) != other.find_position(count)
+    }
+
+    /// Returns the entries that `later` has neither at their index or a higher one, nor evicted.
+    ///
+    /// If there is none, an owner that lacks an entry finds either that entry in `later`, or a gap.
+    pub(crate) fn list_omitted_ids(&self, later: &Self) -> Vec<FailedId> {
+        let start_count = self.get_start_count().max(later.get_start_count());
+        let iter_entries = |log| Self::iter_ids_after(log, start_count).zip(start_count..u64::MAX);
+        let shared_count = self.end.count.saturating_sub(start_count) as usize;
+        if iter_entries(self).eq(iter_entries(later).take(shared_count)) {
+            return Vec::new();
+        }
+        let last_indexes = HashMap::<_, _>::from_iter(iter_entries(later));
+        let is_omitted = |(id, index): &_| last_indexes.get(id).is_none_or(|last| last < index);
+        iter_entries(self).filter(is_omitted).map(|(id, _)| id).collect()
     }
 
     /// Returns the union of two complete logs, unless that is `self`. The union is either `other`

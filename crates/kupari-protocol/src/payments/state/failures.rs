@@ -93,7 +93,7 @@ impl MemberState {
             Some(&FailureSignature { key_version, .. }) => {
                 version > CopyVersion { key_version, count }
             }
-            None => version.count >= count.max(1),
+            None => version >= CopyVersion { key_version: 0, count: count.max(1) },
         }
     }
 
