@@ -9,3 +9,5 @@
 **Fix.** A node of a dissolved network exports the timestamp for every epoch.
 
 **Test.** `membership/dissolution_invalidates_receipts`.
+
+A model that followed the manual then found a second cause. The timestamps started only after the dissolution's seals, when the manual lets a firm stop its nodes. They now start with the dissolution, as `membership/receipt_unprovable_after_dissolution_as_documented` shows.

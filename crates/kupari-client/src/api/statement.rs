@@ -147,7 +147,7 @@ pub struct StatementPage {
 
 /// The figures of one statement, in minor units:
 /// opening + received - sent + deposited - withdrawn - released = closing, and
-/// opening bond - slashed = bond.
+/// opening bond - slashed - returned = bond.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementSummary {
     /// The number of the settlement: from 1, and the same for every member.
@@ -211,6 +211,10 @@ pub struct StatementSummary {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub slashed_minor: u128,
+    /// The bond that returned to the wallet in this period.
+    #[serde(default, with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub returned_bond_minor: u128,
     /// Rewards for fraud proofs in this period. They are locked like the bond, not added to the balance.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
@@ -223,7 +227,11 @@ impl StatementSummary {
         let amounts =
             [self.opening_bond_minor, self.slashed_minor, self.bond_minor, self.rewarded_minor];
         let [opening, slashed, closing, rewarded] = amounts.map(format_decimal);
-        format!("bond {opening} - slashed {slashed} = {closing}; rewards {rewarded}")
+        let returned = match self.returned_bond_minor {
+            0 => String::new(),
+            amount => format!(" - returned {}", format_decimal(amount)),
+        };
+        format!("bond {opening} - slashed {slashed}{returned} = {closing}; rewards {rewarded}")
     }
 }
 

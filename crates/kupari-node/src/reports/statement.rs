@@ -97,6 +97,12 @@ pub fn summarize_statement(membership: &Membership, statement: &Statement) -> St
             previous.account
         });
     let (block, closing) = (statement.closing.block, statement.closing.account);
+    // The bond of a slashed member never returns.
+    let bond_decrease = opening.bond.saturating_sub(closing.bond).into();
+    let (slashed_minor, returned_bond_minor) = match membership.roster().is_unbonded(member) {
+        true => (0, bond_decrease),
+        false => (bond_decrease, 0),
+    };
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
@@ -115,10 +121,8 @@ pub fn summarize_statement(membership: &Membership, statement: &Statement) -> St
         closing_minor: closing.compute_balance(),
         opening_bond_minor: opening.bond.into(),
         bond_minor: closing.bond.into(),
-        slashed_minor: match membership.roster().is_unbonded(member) {
-            true => 0,
-            false => opening.bond.saturating_sub(closing.bond).into(),
-        },
+        slashed_minor,
+        returned_bond_minor,
         rewarded_minor: closing.rewarded.saturating_sub(opening.rewarded),
     }
 }

@@ -13,7 +13,8 @@ use kupari_protocol::history::HistoryPosition;
 use kupari_protocol::history::timestamps::{
     CHUNK_BYTES, HistoryChunk, MAX_CHUNK_COUNT, TimestampedRange, build_chunk_tree, read_chunk,
 };
-use kupari_types::MerkleTree;
+use kupari_types::ledger::Governance;
+use kupari_types::{Epoch, MerkleTree};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -41,12 +42,17 @@ pub(super) async fn maintain_timestamps(
         let is_due = node.get_local_status().node.is_some_and(|status| {
             status.is_leading
                 && status.governance.upgrade.is_version_9_active()
-                && !status.governance.expiries.is_empty()
+                // A dissolution schedules its expiry only after its seals, when the nodes may stop.
+                && (!status.governance.expiries.is_empty() || is_dissolving(&status.governance))
         });
         if is_due && let Err(error) = timestamp_history(&node, &history, &ledger).await {
             warn!(error = format!("{error:#}"), ?interval, "cannot timestamp the history yet");
         }
     }
+}
+
+fn is_dissolving(governance: &Governance) -> bool {
+    governance.is_dissolved && governance.first_bonded_epoch < Epoch::MAX
 }
 
 /// Timestamps the entries up to the present end of `history`. Each range is also the progress of a later attempt.

@@ -149,7 +149,7 @@ fn print_table<'a>(
         ];
         let amounts = align(&amounts.map(format_decimal));
         writeln!(output, "{label} {:>8} {:>8}{amounts}", summary.ledger_height, summary.currency)?;
-        if summary.slashed_minor > 0 || summary.rewarded_minor > 0 {
+        if summary.bond_minor < summary.opening_bond_minor || summary.rewarded_minor > 0 {
             writeln!(output, "{:width$} {}", "", summary.describe_bond(), width = label.len())?;
         }
     }

@@ -1,0 +1,30 @@
+"""Every statement satisfies `opening bond - slashed - returned = bond` (docs/treasury.md).
+
+m4 leaves, and gets its bond back while the others settle. --control only closes its account, which keeps the bond.
+"""
+
+from support.founded_network import *
+
+
+def reproduce_bug():
+    with Network((1,) * 5, closing_window="6s", settlement_interval="3s") as network:
+        firm, node = network[4], network[4].nodes[0]
+        if IS_CONTROL:
+            require_value(firm.run_command("close", "--yes").returncode == 0, "close")
+        else:
+            firm.require_owner_command("leave", "--yes")
+            require_value(wait_until(lambda: network.get_account(firm)["bond_minor"] == "0", 60, 1), "the bond returns")
+        network[0].require_payment("later", firm.name, 9, allow_closed_payee=True)
+
+        def list_statements():
+            statements = node.call_api("GET", "/v1/statements")[1].get("data", [])
+            return any(it["received_minor"] == "9" for it in statements) and statements
+
+        for statement in require_value(wait_until(list_statements, 60, 0.5), "the later payment settles"):
+            figures = {key: int(value) for key, value in statement.items() if re.search("bond|slashed", key)}
+            difference = figures["opening_bond_minor"] - figures["slashed_minor"] - figures["bond_minor"]
+            if difference != figures.get("returned_bond_minor", 0):
+                return f"statement {statement['number']} has {figures}"
+
+
+run_reproduction(reproduce_bug)
