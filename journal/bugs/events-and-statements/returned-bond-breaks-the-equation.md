@@ -8,4 +8,4 @@
 
 **Fix.** It has `returned_bond_minor`, and the equation names that where it is not 0.
 
-**Test.** `membership/returned_bond_breaks_statement_equation`.
+**Tests.** `membership/returned_bond_breaks_statement_equation`, `returned_bond_is_in_the_equation_and_is_no_penalty`.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """The period export of an admitted firm says that it starts with statement 1, which that firm does not have.
 
 Its camt.053 `Stmt/Id` also names the range from 1. `--control` exports the period of a founder.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A payee answers the receipt export of a settled, credited payment with the permanent 404 "has no saved payment".
 
 The payee loses its disks while the payer is down. The export gets 503 for 60 s, then 404 once `payment.missing_range` has credited

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """After a loss of all disks, a search for a settled incoming payment gets 200 with no row, although the member knows that it lacks it.
 
 The payer is down meanwhile. `/openapi.json` says that a search that may match a saved payment that the member forgot in a
@@ -36,6 +36,12 @@ def reproduce_bug(is_control):
         print("search:", search.status, str(search.body)[:200], "unreported_minor:", balance["unreported_minor"])
         if search.status == 200 and not search.body["data"] and not search.body["next_cursor"]:
             return f"a ready payee finds no payment of a settled invoice, with unreported_minor {balance['unreported_minor']}"
+        if not wait_until(lambda: payee.call_api("GET", path + "&counterparty=member-2").status == 200, 20):
+            return "a search for another payer's payments waits too"
+        for node in cluster.members[0]:
+            node.start()
+        if not wait_until(lambda: payee.call_api("GET", path).body.get("data"), 60):
+            return "the search lacks the payment after its payer's return"
 
 
 run_reproduction(reproduce_bug)

@@ -73,10 +73,10 @@ pub(super) async fn get_period_statement(
                 to,
                 time_zone: zone.iana_name().unwrap_or("UTC").to_owned(),
                 complete: end < catalog.ids.len() || times_ms.end <= listing.settled_time_ms,
-                first_number: statement
-                    .opening
-                    .as_ref()
-                    .map_or(1, |opening| opening.block.number + 1),
+                first_number: match start < end {
+                    true => catalog.ids[start].number,
+                    false => statement.closing.block.number + 1,
+                },
                 summary: summarize_statement(&membership, &statement),
             };
             let period =

@@ -5,7 +5,7 @@ use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, Order, PaymentKey, PaymentPage, PaymentQuery, TextMatch,
     Timestamp,
 };
-use kupari_protocol::api::{ListQuery, QueueRequest, Request};
+use kupari_protocol::api::{FeedRequest, ListQuery, QueueRequest, Request};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
 
@@ -13,6 +13,7 @@ use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Query, check_limit};
 use super::idempotency_key::has_payment;
+use super::receipts::is_version_9_active;
 use super::reports::fetch_listing;
 use super::views::convert_payment;
 use super::{Api, ApiState};
@@ -29,7 +30,8 @@ pub(super) const ROW_BYTES: usize = 4_096;
 ///
 /// Lists incoming and outgoing payments in every status. Follow `next_cursor` until it is null. A
 /// payment that changes during that time may be listed twice, but is never left out. Like a lookup,
-/// a search that may match a saved payment that the member forgot in a rollback gets `not_ready`.
+/// a search that may match a saved payment that the member forgot in a rollback gets `not_ready`. For an
+/// incoming one, that ends when it is back, or when `payment.missing_range` has reported its amount.
 #[utoipa::path(
     get, path = "/v1/payments", tag = "payments", params(PaymentQuery),
     responses((status = 200, description = "One page of payments.", body = PaymentPage)),
@@ -66,18 +68,19 @@ pub(super) fn create_page_response(
 /// Fails if `filter` may select a saved payment that the member has forgotten, whose absence would mean
 /// "never paid". It precedes the search, which then finds a payment that is recovered meanwhile.
 async fn check_no_match_is_forgotten(api: &Api, filter: &Filter) -> Result<(), ApiError> {
-    if filter.direction == Some(Direction::Incoming)
-        || filter.waiting_on.is_some()
-        || filter.status.is_some_and(|status| !status.is_saved())
-    {
+    if filter.waiting_on.is_some() || filter.status.is_some_and(|status| !status.is_saved()) {
         return Ok(());
     }
-    match (&filter.id, filter.text_match, filter.status) {
-        (Some(id), TextMatch::Exact, None) if has_payment(api, id).await? => {}
-        _ => fetch_listing(api, ListQuery::default())
-            .await?
-            .1
-            .check_recovered(filter.counterparty)?,
+    if filter.direction != Some(Direction::Incoming) {
+        if let (Some(id), TextMatch::Exact, None) = (&filter.id, filter.text_match, filter.status)
+            && has_payment(api, id).await?
+        {
+            return Ok(());
+        }
+        fetch_listing(api, ListQuery::default()).await?.1.check_recovered(filter.counterparty)?;
+    }
+    if filter.direction != Some(Direction::Outgoing) && is_version_9_active(api) {
+        api.call(FeedRequest::CheckIncomingRecovered(filter.counterparty).into()).await?;
     }
     Ok(())
 }

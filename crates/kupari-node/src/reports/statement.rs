@@ -367,6 +367,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn returned_bond_is_in_the_equation_and_is_no_penalty() {
+        let (member, mut roster) = (AccountId(0), kupari_types::Roster::default());
+        roster.mark_unbonded(member);
+        let membership = TestNetwork::new(4, 100).membership.with_roster(&roster.into());
+        let (number, height, time_ms, block_digest, checkpoint_height) = Default::default();
+        let block = SettlementBlock { number, height, time_ms, block_digest, checkpoint_height };
+        let closing = Settlement { block, account: Default::default(), pairs: Default::default() };
+        let summary =
+            summarize_statement(&membership, &Statement { member, opening: None, closing });
+        assert_eq!(
+            [summary.slashed_minor, summary.returned_bond_minor],
+            [0, TestNetwork::BOND.into()]
+        );
+        assert!(summary.describe_bond().contains(" - returned "));
+    }
+
+    #[test]
     fn penalty_and_reward_are_in_one_period_and_leave_the_balance() {
         let membership = TestNetwork::new(4, 100).membership;
         let (bond, time_ms, block_digest) = (TestNetwork::BOND, 0, Default::default());

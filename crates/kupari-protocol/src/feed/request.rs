@@ -49,5 +49,8 @@ define_tagged_enum! {
             /// The payment's sequence number.
             sequence: u64,
         } = 142,
+        /// Answered with [`Response::Done`], unless a rollback has lost incoming payments of this payer, or of
+        /// any, that may still return.
+        CheckIncomingRecovered(Option<AccountId>) = 143,
     }
 }

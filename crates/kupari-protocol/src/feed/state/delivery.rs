@@ -92,6 +92,17 @@ impl MemberState {
                 || self.feed.repeatable_totals.get(payer).is_none_or(|&limit| total < limit))
     }
 
+    /// Iterates over the payers whose payments from before a rollback the feed has yet to report.
+    pub(crate) fn iter_forgotten_payers(&self) -> impl Iterator<Item = AccountId> {
+        let payers = self.may_repeat_events().then(|| self.chain.cut.iter_payers());
+        let limits = &self.feed.repeatable_totals;
+        payers.into_iter().flatten().filter(|&payer| {
+            let total = self.get_coverage(Direction::Incoming, payer).total;
+            self.get_uncovered_amount(Direction::Incoming, payer) > 0
+                && (limits.members().is_empty() || limits.get(payer).is_some_and(|&it| total < it))
+        })
+    }
+
     /// Returns whether `FeedRecord::LimitRepeatableEvents` is due.
     pub(crate) fn needs_repeatable_totals(&self) -> bool {
         self.may_repeat_events()
