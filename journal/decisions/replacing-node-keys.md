@@ -35,7 +35,7 @@ A thief can store the highest ballot with every witness and on the ledger, which
 the ledger resets its record at the freeze, and a witness replaces its register at the first request that verifies under the new key. Witnesses verify no request of a first key, as before.
 
 Random faults showed the cost. A pair that had just lost one disk reported a rollback after the replacement, because only the old register showed that the lost node had not written alone.
-That register cannot be trusted, so the report stays, and the simulator does not combine the two events.
+That [was fixed later](../bugs/replication/new-key-resets-register.md).
 
 ## The secret of the backups
 

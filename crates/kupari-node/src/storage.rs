@@ -54,6 +54,7 @@ pub use history::{
 };
 use history::{EntrySource, IndexOptions};
 pub use lag_flag::{LagFlag, has_end_record, is_node_running};
+pub(crate) use log::EndRecordSyncer;
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use relocation::confirm_move;

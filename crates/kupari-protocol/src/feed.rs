@@ -25,7 +25,8 @@ use crate::feed::imports::Importer;
 use crate::feed::incoming::Inboxes;
 use crate::feed::page_check::PageChecker;
 use crate::feed::receipt_backup::{
-    BackupReplica, CopyStore, ReceiptAcknowledger, ReceiptBackup, ReceiptReplicator, SegmentSender,
+    BackupReplica, CopyStore, QueueCopier, QueueFetcher, ReceiptAcknowledger, ReceiptBackup,
+    ReceiptReplicator, SegmentSender,
 };
 use crate::feed::row_fetcher::RowFetcher;
 use crate::feed::statements::StatementKeeper;
@@ -47,6 +48,8 @@ pub(crate) struct Feed {
     pub copy_store: CopyStore,
     pub segment_sender: SegmentSender,
     pub path_fetcher: PathFetcher,
+    pub queue_copier: QueueCopier,
+    pub queue_fetcher: Option<QueueFetcher>,
 }
 
 impl Feed {
@@ -66,6 +69,8 @@ impl Feed {
             segment_sender: SegmentSender::default(),
             copy_store: CopyStore::new(step),
             path_fetcher: PathFetcher::default(),
+            queue_copier: QueueCopier::default(),
+            queue_fetcher: None,
         }
     }
 }

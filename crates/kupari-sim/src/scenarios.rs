@@ -12,6 +12,7 @@ mod feeds;
 mod ledger_cut;
 mod pacing;
 mod partial_history;
+mod queue_copies;
 mod receipt_copies;
 mod reductions;
 mod relays;

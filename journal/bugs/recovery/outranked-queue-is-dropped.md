@@ -1,6 +1,6 @@
 # The queue of an outranked log is not always requeued
 
-Fixed since, except for an id that both logs have. See [the decision](../../decisions/requeue-and-restore.md).
+Fixed since. See [the decision](../../decisions/requeue-and-restore.md), and [the fix for an id that both logs have](abandoned-payment-keeps-id.md).
 
 **Found by** a model that tested the [requeue of an outranked log](../storage/backup-replaces-intact-logs.md).
 

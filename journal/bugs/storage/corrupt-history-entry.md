@@ -17,7 +17,7 @@ entry, accepts one whose chained checksum leads to a boundary in its index, and 
 
 **What remains.** If neither the index nor the log covers a damaged entry, the node still falls back to an older or empty state, and reports a rollback unless a
 sibling is intact. That takes the loss of the index as well, or damage to entries that it has not flushed yet and that the previous generation lacks, as after a
-copy from a sibling. Keeping the queue would then forget ids and so pay retries twice. It would need a way to mark the ids of a part of the history as unrecovered.
+copy from a sibling. Keeping the queue would then forget ids and so pay retries twice. The node now [requeues](../../decisions/requeue-and-restore.md) the payments of that log, which `known/discarded_log_loses_queue --replicas 1 --corrupt` shows.
 
 **Tests.** `storage::tests::intact_data`, `scrubbing_finds_corruption_that_nothing_reads`, and the cluster tests of corrupt history, which now require that the node discards nothing.
 

@@ -29,4 +29,4 @@ a corrupt last frame to go unreported. The crash tests now also assert that no f
 
 Its scenarios include `known/corrupt_last_frame_undoes_cancellation` and `restore/truncated_log_allows_double_spend`.
 
-**Expected failures.** `known/unnoticed_rollback_loses_queue --power-loss` shows what remains.
+That remainder [was closed later](power-loss-hides-damaged-acceptance.md) for accepted payments.

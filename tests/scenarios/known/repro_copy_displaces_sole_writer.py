@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --overloaded
-# open: --paused
+# fixed: --paused
 """A disk copy that starts while a pair's sole writer is paused displaces it, and its queue is lost.
 
 `--control` pauses the original without starting a copy.

@@ -1,9 +1,11 @@
 # fixed:
 # fixed: --replicas 1
+# fixed: --replicas 1 --corrupt
 """A node that gives up its log for lack of its history must keep that log's queue, and pay it only after a confirmation.
 
 A pair's sole writer accepts 1,500 unfunded payments, cancels one, and loses its index and history that its sibling never got. It then
-starts without a quorum and is killed once more. With `--replicas 1` it has no sibling. `--control` keeps the history and the index.
+starts without a quorum and is killed once more. With `--replicas 1` it has no sibling. With `--corrupt` only the first entry of the history is damaged.
+`--control` keeps the history and the index.
 """
 
 from support.storage import *
@@ -31,7 +33,13 @@ def reproduce_bug() -> str | None:
         require_value(cancel_payment(writer, "queued-1").status == 200, "one row is cancelled")
         writer.kill()
         if not IS_CONTROL:
-            os.remove(os.path.join(writer.data_directory, "history"))
+            history_path = pathlib.Path(writer.data_directory, "history")
+            if "--corrupt" in sys.argv:
+                with history_path.open("r+b") as history_file:
+                    history_file.seek(4)
+                    history_file.write(b"damage")
+            else:
+                history_path.unlink()
             shutil.rmtree(os.path.join(writer.data_directory, "index"), ignore_errors=True)
 
         cluster.partition_members([0], [1, 2, 3])

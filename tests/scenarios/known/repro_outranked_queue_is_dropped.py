@@ -1,5 +1,5 @@
 # fixed: --lost-node
-# open:
+# fixed:
 # fixed: --reconciled
 # fixed: --volume-snapshot
 """An accepted payment on a trio's one intact node survives an abandoned log with a higher ballot.

@@ -23,6 +23,7 @@ mod frame;
 mod reader;
 mod writer;
 
+pub(crate) use end_record::EndRecordSyncer;
 pub(super) use end_record::{EndRecordFile, LogEnd};
 pub(super) use files::LogFiles;
 pub(super) use reader::{Generation, LogScan};

@@ -84,6 +84,8 @@ define_tagged_enum! {
         FinishPeerAudit { peer: AccountId, next_serial: u64 } = 36,
         /// Notes that an interrupted recovery has reported the rollback that this one may find.
         ResumeRollback = 37,
+        /// Replaces the due report of a rollback, for which there is no evidence, by an abstention.
+        AbstainWithoutRollback = 89,
         /// Keeps the ledger's signature of the observed view.
         SetViewSignature(Signature) = 44,
         /// Ends the endorsement of this payer's batches with `RemittanceLayout::Sorted` above this index.
@@ -257,6 +259,10 @@ impl MemberState {
                 self.add_accounts(admitted, network_id)
             }
             ChainRecord::ResumeRollback => self.resume_rollback(),
+            ChainRecord::AbstainWithoutRollback => {
+                (self.chain.is_rollback_due, self.chain.abstention) =
+                    (false, Some(Abstention::AwaitingHeight))
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 //! from an older queue, in which a cancelled payment may still wait. The member notices, and holds
 //! that queue, if a header that was built after the change is certified. So an answer that shows
 //! the queue leaves only once such a header is, or once the sibling has the change too.
+//! It also waits until other members have a copy of each payment that is still unpaid then.
 //!
 //! Saved and incoming payments can be fetched again, and wait for nothing.
 
@@ -15,7 +16,7 @@ use crate::api::{
     COMMIT_TIMEOUT_MS, EventBody, PaymentStatus, PaymentView, RequestError, Response,
 };
 use crate::node_io::Origin;
-use crate::state::MemberState;
+use crate::state::{MemberState, QueueIndex};
 use crate::step::Step;
 
 pub(super) type Answer = Result<Response, RequestError>;
@@ -24,13 +25,19 @@ struct HeldAnswer {
     origin: Origin,
     answer: Answer,
     /// The index of the member's own header that must be certified first.
-    anchor_index: u64,
+    anchor_index: Option<u64>,
+    /// The answer shows no payment from this index on.
+    queue_index: QueueIndex,
     deadline_ms: u64,
 }
 
 pub(crate) struct HeldAnswers {
     /// Whether committed entries may be on this node's disk alone.
     pub is_sole_writer: bool,
+    /// The loss of this disk loses no payment below this queue index.
+    pub copied_index: QueueIndex,
+    /// The `copied_index` for which the anchored answers wait.
+    pub required_index: QueueIndex,
     /// Oldest first.
     answers: VecDeque<HeldAnswer>,
     row_count: usize,
@@ -39,7 +46,13 @@ pub(crate) struct HeldAnswers {
 impl Default for HeldAnswers {
     /// A request can arrive before the leader's first step, which sets `is_sole_writer`.
     fn default() -> Self {
-        Self { is_sole_writer: true, answers: VecDeque::new(), row_count: 0 }
+        Self {
+            is_sole_writer: true,
+            copied_index: 0,
+            required_index: 0,
+            answers: VecDeque::new(),
+            row_count: 0,
+        }
     }
 }
 
@@ -106,25 +119,47 @@ impl HeldAnswers {
         answer: Answer,
     ) {
         let row_count = if self.is_sole_writer { count_queue_rows(&answer) } else { 0 };
-        let Some(anchor_index) = find_anchor_index(step, committed).filter(|_| row_count > 0)
-        else {
+        let (anchor_index, queue_index) =
+            (find_anchor_index(step, committed), committed.outbox().next_queue_index());
+        if row_count == 0 || anchor_index.is_none() && queue_index <= self.copied_index {
             return step.respond(origin, answer);
-        };
+        }
+        if anchor_index.is_none() {
+            self.required_index = queue_index;
+        }
         self.row_count += row_count;
         let deadline_ms = step.schedule(COMMIT_TIMEOUT_MS);
-        self.answers.push_back(HeldAnswer { origin, answer, anchor_index, deadline_ms });
+        self.answers.push_back(HeldAnswer {
+            origin,
+            answer,
+            anchor_index,
+            queue_index,
+            deadline_ms,
+        });
     }
 
     pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
-        while let Some(held) = self.answers.front() {
-            let is_safe = !self.is_sole_writer || is_anchored(step, committed, held.anchor_index);
+        let anchored_count = (self.answers.iter())
+            .take_while(|held| {
+                held.anchor_index.is_none_or(|index| is_anchored(step, committed, index))
+            })
+            .inspect(|held| self.required_index = self.required_index.max(held.queue_index))
+            .count();
+        for position in 0.. {
+            let Some(held) = self.answers.front() else { return };
+            let is_anchored = position < anchored_count;
+            let is_safe =
+                !self.is_sole_writer || is_anchored && held.queue_index <= self.copied_index;
             let Some(held) =
                 self.answers.pop_front_if(|held| is_safe || step.poll_deadline(held.deadline_ms))
             else {
                 return;
             };
             self.row_count -= count_queue_rows(&held.answer);
-            let reason = "a quorum to certify the changes to the queue, which are on one disk";
+            let reason = match is_anchored {
+                true => "other members to store the queued payments, which are on one disk",
+                false => "a quorum to certify the changes to the queue, which are on one disk",
+            };
             let answer =
                 if is_safe { held.answer } else { Err(RequestError::NotReady(reason.to_owned())) };
             step.respond(held.origin, answer);

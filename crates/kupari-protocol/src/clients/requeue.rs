@@ -1,4 +1,4 @@
-//! Accepts the unfinished payments of a log that a node has discarded.
+//! Accepts the unfinished payments of a log that a node has discarded, or of a lost sole writer.
 //!
 //! Any of them may have been paid or cancelled after that log ended. A payment is queued only if the
 //! member could still recognize that. Otherwise it is refused, which its client sees in the feed.
@@ -9,13 +9,65 @@ use std::sync::Arc;
 
 use super::capacity::ReservedFunds;
 use super::submit::{Submit, accept_as_failed};
+use super::views::PaymentLookup;
+use super::{Clients, check_spellings};
 use crate::access::actions::suspend_if_revoked;
 use crate::access::admission::Admission;
-use crate::api::{Failure, PaymentRequest};
-use crate::history::{AcceptedPayment, IdState};
+use crate::api::{Failure, PaymentRequest, QueueRequest, Request};
+use crate::feed::receipt_backup::QueueCopy;
+use crate::history::{AcceptedPayment, IdState, catch_damage};
+use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::record::PaymentsRecord;
+use crate::payments::state::outbox::Stage;
 use crate::state::Committed;
 use crate::step::Step;
+
+impl Clients {
+    /// Requeues the payments of `copy`. Returns false if a full queue or a damaged history has kept some out.
+    pub fn requeue_copy(
+        &mut self,
+        step: &mut Step,
+        committed: &mut Committed<'_>,
+        QueueCopy { payments, failure_count, .. }: QueueCopy,
+    ) -> io::Result<bool> {
+        let request = QueueRequest::Requeue { payments: payments.clone(), failure_count };
+        if catch_damage(check_spellings(step, committed, &Request::Queue(request)))?.is_err() {
+            return Ok(false);
+        }
+        let submit =
+            requeue_payments(step, committed, &mut self.reserved_funds, payments, failure_count)?;
+        Ok(!submit.has_exceeded_capacity())
+    }
+}
+
+/// Removes each restored payment whose id has other fields in the `payments` of a discarded log, unless a client
+/// has confirmed it. That log was intact, so the restored one is from a history that the member had abandoned.
+pub(super) fn drop_abandoned_payments(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    committed: &mut Committed<'_>,
+    payments: &[PaymentRequest],
+) -> io::Result<()> {
+    for request in payments {
+        let mut id = request.remittance.id.clone();
+        step.working.ids.resolve_id(committed.history, &mut id)?;
+        let state = step.state();
+        if let Some((_, Stage::Queued(queue_index))) = state.outbox().find(&id)
+            && step.is_version_9_active()
+            && state.outbox().is_unconfirmed(queue_index)
+            && !state.decided_failures().contains_key(&queue_index)
+            && !state.omitted_payments().sequences.contains_key(&queue_index)
+            && let Some(queued) = PaymentLookup::from_parts(step, state, <_>::default()).find(&id)
+            && let Some(field) = request.find_different_field(&queued.view, true)
+        {
+            tracing::warn!(id, field, "replacing a restored payment by that of the discarded log");
+            step.record(PaymentsRecord::DropPayment(queue_index));
+            step.working.ids.note_dropped(&id);
+            batch_builder.reset();
+        }
+    }
+    Ok(())
+}
 
 /// Requeues the `payments` of a log that ended after `failure_count` failed ids.
 pub(super) fn requeue_payments(

@@ -131,6 +131,11 @@ impl Submit {
         self.rows.iter().flatten().filter(|(_, is_replay)| !is_replay).map(|(payment, _)| payment)
     }
 
+    /// Returns whether the queue had no room for some row.
+    pub fn has_exceeded_capacity(&self) -> bool {
+        self.rows.iter().any(|row| matches!(row, Err(PaymentError::QueueFull)))
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }

@@ -59,9 +59,11 @@ impl Feed {
                 self.copy_store.store_copies(step, pacemaker, from, nonce, copies)
             }
             FeedMessage::ReceiptCopiesAck(nonce) => {
+                self.queue_copier.handle_ack(from, nonce);
                 self.receipt_replicator.handle_copies_ack(step, from, nonce)
             }
             FeedMessage::ReceiptCopiesRefusal(nonce) => {
+                self.queue_copier.handle_refusal(from, nonce);
                 self.receipt_replicator.handle_copies_refusal(step, from, nonce)
             }
             FeedMessage::AppendSegment(segment) => append_segment(step, pacemaker, from, segment),
@@ -75,6 +77,9 @@ impl Feed {
                 return Ok(Some(FeedJob::AnswerCopyQuery(query)));
             }
             FeedMessage::ReceiptCopyPages(pages) => {
+                if let Some(fetcher) = &mut self.queue_fetcher {
+                    fetcher.handle_pages(step, from, &pages);
+                }
                 self.backfill.recovered_receipts.handle_copy_pages(step, from, pages)
             }
             FeedMessage::SealQuery { payer, index } => {

@@ -9,7 +9,7 @@ use kupari_types::{AccountId, Head, PaymentProof, Receipt, RemittanceProof};
 use crate::api::{FeedCorrection, MissingRange};
 use crate::feed::receipt_backup::append_backup;
 use crate::feed::state::imports::get_import_key;
-use crate::feed::state::receipt_copies::CopyQuota;
+use crate::feed::state::receipt_copies::{CopyQuota, QueueCopyState};
 use crate::formats::define_tagged_enum;
 use crate::history::{HistoryBody, ReceiptCopy};
 use crate::message::Direction;
@@ -63,6 +63,8 @@ define_tagged_enum! {
         AppendReceiptBackup(AccountId, Bytes) = 140,
         /// Adds encrypted receipts of `payer` to the history, and sets what is left of its quota.
         StoreReceiptCopies { payer: AccountId, copies: Vec<ReceiptCopy>, quota: CopyQuota } = 134,
+        /// Replaces the state of the copies of a sole writer's payments.
+        SetQueueCopyState(QueueCopyState) = 142,
         /// Sets what is left of the quota for the copies that the member sends.
         SetCopyQuota(CopyQuota) = 135,
         /// Adds a segment of the saved batches of `copy.payee` to the history, and sets what is left of its quota.
@@ -153,6 +155,7 @@ impl MemberState {
             FeedRecord::AppendSegment { copy, quota } => self.append_segment(copy, *quota, history),
             &FeedRecord::SetCopyQuota(quota) => self.feed.receipt_copies.own_quota = quota,
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
+            &FeedRecord::SetQueueCopyState(state) => self.feed.receipt_copies.queue = state,
         }
     }
 }

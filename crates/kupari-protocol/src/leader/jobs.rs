@@ -11,6 +11,7 @@ use kupari_types::{AccountId, FairShare, MAX_LOCKED_HEADERS, ShareLimits, Usage}
 use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::update::PendingUpdate;
 use crate::feed::handler::FeedJob;
+use crate::feed::receipt_backup::QUEUE_PAYEE;
 use crate::history::forgotten::get_certified_index;
 use crate::message::{AggregationMessage, Direction, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::handler::PaymentsJob;
@@ -67,6 +68,11 @@ impl Job {
             Self::Payments(PaymentsJob::AnswerFailureLogQuery(_)) => (peer, 12, None),
             Self::Payments(_) => (peer, 11, None),
             Self::Feed(FeedJob::AnswerSealQuery { .. }) => (peer, 20, None),
+            Self::Feed(FeedJob::AnswerCopyQuery(query))
+                if query.iter().any(|it| it.0 == QUEUE_PAYEE) =>
+            {
+                (peer, 31, None)
+            }
             Self::Feed(FeedJob::AnswerCopyQuery(_)) => (peer, 21, None),
             // One scan has queries about several payers.
             Self::Feed(FeedJob::AnswerRowQuery { payer, .. }) => {

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use kupari_replication::{CpuSample, Status, WitnessQuorum};
+use kupari_types::encoding::encode;
 use kupari_types::ledger::{INITIAL_FORMAT_VERSION, ReplicaId, WriterRecord};
 use kupari_types::{AccountId, Membership, SignedHeader};
 
 use super::{Node, Result};
+use crate::chain::record::ChainRecord;
 use crate::failover::SessionTag;
 use crate::history::HistoryStore;
 use crate::leader::FROZEN_KEY_REASON;
 use crate::message::{FailoverMessage, NodeMessage, WitnessMessage};
-use crate::state::HistorySink;
+use crate::state::{HistorySink, MemberState, Record};
 use crate::watcher::SettlementStall;
 use crate::{Effect, PeerMessage, SiblingMessage, WitnessTable};
 
@@ -148,6 +150,29 @@ impl<H: HistoryStore> Node<H> {
         let is_own_entry = SessionTag::new(&self.options).matches_header(&signed.header);
         if !is_expected && !has_built_header && self.replica.note_incomplete_log(is_own_entry) {
             tracing::warn!(%witness, index, "waiting for the sibling: the log lacks a signed header");
+        }
+        Ok(())
+    }
+
+    /// Leaves it to the recovery to find a rollback that this new term only suspects. `state` follows the whole log.
+    ///
+    /// A sole writer shows a change to the queue only after a later header is certified, which reveals its loss.
+    /// It may have endorsed in secret, so the member abstains all the same.
+    pub(super) fn defer_unproven_rollback(&mut self, state: &mut MemberState) -> Result {
+        if !self.replica.is_rollback_unproven()
+            || !state.ledger().governance.upgrade.is_version_9_active()
+        {
+            return Ok(());
+        }
+        // An earlier term may have a rollback that is not reported yet.
+        let mut due_count = usize::from(self.committed.is_rollback_due());
+        self.inspect_unapplied_entries(HistorySink::Discard, |state| {
+            due_count += usize::from(state.is_rollback_due())
+        })?;
+        if due_count == 1 {
+            let record = Record::from(ChainRecord::AbstainWithoutRollback);
+            state.apply(&record, &mut HistorySink::Discard);
+            self.replica.append(encode(&vec![record]).into());
         }
         Ok(())
     }

@@ -97,6 +97,11 @@ impl IdRegistry {
         self.insert_id(id, IdState::Used);
     }
 
+    /// Takes the id of a queued payment that the leader has removed without a history entry.
+    pub fn note_dropped(&mut self, id: &str) {
+        self.unindexed.remove(id);
+    }
+
     /// Takes an entry that the history gets once its record is committed.
     pub fn note_recorded(&mut self, entry: &HistoryEntry) {
         let state = entry.get_id_state();

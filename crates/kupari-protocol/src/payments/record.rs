@@ -61,6 +61,8 @@ define_tagged_enum! {
         SetSavingDeferred(bool) = 114,
         /// Adds the certified batches below this sequence number to the history. Other members have their ids.
         SaveCertifiedBatches(u64) = 115,
+        /// Removes a queued payment of an abandoned history, so that another one can have its id.
+        DropPayment(QueueIndex) = 119,
         /// A `Fail` of an id that failed in the same way before a rollback, and so is no duplicate.
         RepeatFailure(QueueIndex, Failure) = 120,
         /// Notes that the log of failed ids has those of data versions 2 and 3.
@@ -106,6 +108,9 @@ impl MemberState {
                     }
                 }
                 self.payments.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
+            }
+            &PaymentsRecord::DropPayment(queue_index) => {
+                _ = self.remove_queued_payment(queue_index)
             }
             PaymentsRecord::CancelId(id) => {
                 self.payments.outbox.note_change();

@@ -20,6 +20,19 @@ impl Replica {
         self.register.former_replica = replica;
     }
 
+    /// Notes, before the first input, that this node's key is not its member's first. Each key has its own register.
+    pub fn note_replaced_key(&mut self) {
+        self.register.is_key_replaced = true;
+    }
+
+    /// Returns whether only the register of a former key could show whether the sibling has continued this log alone.
+    pub(super) fn is_register_reset(&self) -> bool {
+        self.register.is_key_replaced
+            && self.register.has_pair_log
+            && self.takeover.has_prepared
+            && self.get_effective_record().ballot == 0
+    }
+
     /// Returns the index under which records and terms may name this log's node, if it uses the register.
     /// A node with one address keeps its former index until it has committed a term of its own.
     pub fn get_log_replica(&self) -> Option<ReplicaId> {

@@ -3,7 +3,10 @@
 //! Voters that already run together may go on until they are restarted, because the new list's recovery needs
 //! them. The exception is a node that the new list omits: the others could never get what it wrote alone.
 
+use kupari_types::ledger::ClaimKind;
+
 use super::effective_record::SINGLE_ADDRESS_OWNER;
+use super::election::Votes;
 use super::rollback::LogOrigin;
 use super::{Replica, Role};
 
@@ -15,7 +18,7 @@ pub(super) struct NodeCount {
     is_confirmed: bool,
     /// The node that the pair has removed is not declared lost.
     awaits_removed_writer: bool,
-    /// This node's disk is empty, so only the register can show whether it was one of a pair.
+    /// This node's disk is empty or restored, so only the register can show whether it was one of a pair.
     pub reads_register: bool,
 }
 
@@ -37,10 +40,10 @@ impl Replica {
     }
 
     /// Makes a node with one address wait instead of rolling back, if the removed node of its pair
-    /// wrote alone or has the only log.
+    /// may have written alone, or has the only log.
     pub fn wait_for_removed_writer(&mut self) {
         self.node_count.awaits_removed_writer = true;
-        self.node_count.reads_register |= self.log.get_last_index() == 0;
+        self.node_count.reads_register |= self.log_origin != LogOrigin::Intact;
     }
 
     /// Returns whether the published addresses let this node begin a recovery.
@@ -59,7 +62,7 @@ impl Replica {
     pub(super) fn describe_node_count_wait(&self) -> Option<String> {
         if self.is_awaiting_removed_writer() {
             return Some(
-                "the data directory of the removed node, which has later writes, or lost_replicas = [1]"
+                "the data directory of the removed node, which may have later writes, or lost_replicas = [1]"
                     .to_owned(),
             );
         }
@@ -78,11 +81,19 @@ impl Replica {
     fn is_awaiting_removed_writer(&self) -> bool {
         let record = self.register.highest;
         let is_pair_record = record.ballot > 0 && record.owner != SINGLE_ADDRESS_OWNER;
+        let may_lack_writes = || match self.get_effective_record().get_sole_writer() {
+            Some(writer) => writer != 0 || is_pair_record && self.log.get_last_index() == 0,
+            None if is_pair_record => {
+                self.is_log_incomplete
+                    || self.log.get_last_index() == 0
+                    || self.classify_recovery(&Votes::new()) == ClaimKind::Rollback
+            }
+            None => self.is_register_reset(),
+        };
         self.node_count.awaits_removed_writer
             && self.config.count_configured_nodes() == 1
             && !self.is_voter
             && self.is_sole_survivor()
-            && (self.get_effective_record().get_sole_writer().is_some_and(|writer| writer != 0)
-                || self.log.get_last_index() == 0 && is_pair_record)
+            && may_lack_writes()
     }
 }

@@ -30,6 +30,10 @@ pub(super) struct Register {
     pub has_pair_log: bool,
     /// Its disk said that it wrote alone, and it has not been a voter since.
     pub was_sole_writer: bool,
+    /// The member has replaced a node key, and with it the register.
+    pub is_key_replaced: bool,
+    /// The ballot of this process's latest claim, if that is a rollback only for lack of the former register.
+    pub unproven_rollback_ballot: Option<u64>,
     /// The index of the node that last used its disk, which a node with one address no longer has.
     pub former_replica: Option<ReplicaId>,
 }
@@ -140,7 +144,7 @@ impl Replica {
     }
 
     /// Returns whether this node begins each ballot with a claim.
-    pub(super) fn uses_register(&self) -> bool {
+    pub fn uses_register(&self) -> bool {
         self.is_pair() || self.is_sole_survivor()
     }
 

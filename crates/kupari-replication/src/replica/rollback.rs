@@ -151,6 +151,28 @@ impl Replica {
         }
     }
 
+    /// Returns whether this leader's term is a rollback only because a new node key has reset the register. Its own
+    /// log is intact, and nothing so far shows that the lost one had more.
+    pub fn is_rollback_unproven(&self) -> bool {
+        self.register.unproven_rollback_ballot == Some(self.promised.ballot)
+    }
+
+    /// Notes whether [`is_rollback_unproven`](Self::is_rollback_unproven) holds for a claim of `kind` under `ballot`.
+    pub(super) fn note_claim_evidence(&mut self, ballot: u64, kind: ClaimKind) {
+        let is_repeated =
+            self.register.unproven_rollback_ballot == Some(self.register.highest.ballot);
+        let last = self.log.get_last_position();
+        let mut pre_votes = self.siblings.values().filter_map(|sibling| sibling.pre_vote.as_ref());
+        let is_unproven = kind == ClaimKind::Rollback
+            && (self.is_register_reset()
+                || is_repeated && last.term.ballot < self.register.highest.ballot)
+            && self.log_origin == LogOrigin::Intact
+            && self.log.get_durable_position() == last
+            && !self.is_log_incomplete
+            && pre_votes.all(|pre_vote| pre_vote.state.last <= last);
+        self.register.unproven_rollback_ballot = is_unproven.then_some(ballot);
+    }
+
     /// Classifies a recovery from this node's log. `sibling_votes` may also contain this node's.
     pub(super) fn classify_recovery(&self, sibling_votes: &Votes) -> ClaimKind {
         let mut votes = sibling_votes.clone();

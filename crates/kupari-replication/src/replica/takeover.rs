@@ -209,7 +209,9 @@ impl Replica {
 
     fn finish_prepare(&mut self, call: Call, expected: Option<WriterRecord>) {
         (self.takeover.claim, self.takeover.has_prepared) = (None, true);
-        if self.register.highest.ballot.max(self.promised.ballot) >= call.request.get_ballot() {
+        if self.register.highest.ballot.max(self.promised.ballot) >= call.request.get_ballot()
+            || !self.may_claim_register()
+        {
             return;
         }
         if let Some(sibling) = self.find_recovery_voter() {
@@ -273,6 +275,7 @@ impl Replica {
 
     fn propose_record(&mut self, call: Call, kind: ClaimKind, expected: Option<WriterRecord>) {
         let ballot = call.request.get_ballot();
+        self.note_claim_evidence(ballot, kind);
         let withdrawal_term = self.takeover.withdrawal_term.unwrap_or(self.promised);
         self.promise_term(Term { ballot, ..Term::default() });
         self.become_leaderless();

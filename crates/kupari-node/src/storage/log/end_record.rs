@@ -3,7 +3,7 @@
 //! The log alone cannot show that its end is missing: a zeroed or corrupt last frame looks like a
 //! write that a power loss tore. The record is written after each sync and before the
 //! acknowledgement, so it is never ahead of an intact log, and a log that ends before it has lost
-//! durable writes. It is synced only once per generation. A power loss can therefore leave it behind
+//! durable writes. It is synced only once per generation, and on demand. A power loss can leave it behind
 //! the log, but never in an earlier generation than an acknowledged write.
 //!
 //! A copy of the directory has a matching record and log, and may still be old. So the record also
@@ -133,6 +133,19 @@ impl EndRecordFile {
     /// Fails if another process has removed, replaced or truncated the file.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.file.check_in_place(SECTOR_BYTES as u64)
+    }
+}
+
+/// Makes the latest record durable, from another thread than the one that writes it.
+pub(crate) struct EndRecordSyncer(DataFile);
+
+impl EndRecordSyncer {
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        DataFile::open(&directory.join(END_RECORD_FILE)).map(Self)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync()
     }
 }
 

@@ -6,8 +6,8 @@ use std::io;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{AccountId, FairShare, Membership, ShareLimits};
 
-use super::get_copy_count;
 use super::segment::SEGMENT_BYTES;
+use super::{QUEUE_PAYEE, get_copy_count};
 use crate::chain::pacemaker::Pacemaker;
 use crate::feed::record::FeedRecord;
 use crate::history::ReceiptCopy;
@@ -74,8 +74,10 @@ impl CopyStore {
         let (quotas, now_ms) =
             (&step.state().receipt_copies().payer_quotas, step.get_timestamp_ms());
         let mut quota = quotas.get(&payer).copied().unwrap_or_default();
-        let is_valid =
-            |it: &ReceiptCopy| it.payee != payer && step.membership.registry.is_payee(it.payee);
+        let is_valid = |it: &ReceiptCopy| {
+            it.payee == QUEUE_PAYEE
+                || it.payee != payer && step.membership.registry.is_payee(it.payee)
+        };
         if !step.is_version_9_active()
             || step.is_backlogged()
             || copies.is_empty()

@@ -199,6 +199,37 @@ fn new_nodes_without_the_log_lose_no_hidden_certificate_that_the_old_ones_have_s
     simulation.propose_next_batch(&[(AccountId(3), 5)], &[PAYER, PAYEE])?;
     simulation.checker.note_rollback(PAYER);
     simulation.replace_disk(simulation.get_hosts(PAYER)[0], DiskImage::default());
+    check_hidden_certificate_survives_rotation(&mut simulation)
+}
+
+#[test]
+fn pair_that_reports_no_rollback_loses_no_hidden_certificate_that_its_sole_writer_has_signed()
+-> Outcome {
+    let mut config = create_config(4, 1);
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    (config.members[PAYER.index()].node_count, config.tuning.finish_delay_ms) = (2, 10_000_000);
+    let mut simulation = start_network(config)?;
+    simulation.certify_publicly(&[])?;
+    let hosts = simulation.get_hosts(PAYER);
+    // No header shows that the other node writes alone.
+    simulation.set_filter(|from, to, message| {
+        from != PAYER || to == BYZANTINE || matches!(message, PeerMessage::Node(_))
+    });
+    simulation.crash_process(hosts[1]);
+    simulation.run_for(7_000)?;
+    let bundle = simulation.propose_next_batch(&[(AccountId(3), 5)], &[PAYER, PAYEE])?;
+    assert!(simulation.create_certificate(&bundle).is_some());
+    simulation.checker.note_rollback(PAYER);
+    simulation.replace_disk(hosts[0], DiskImage::default());
+    simulation.network.filter = None;
+    check_hidden_certificate_survives_rotation(&mut simulation)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.report.counts.contains_key("restart reported"));
+    assert!(!simulation.report.counts.contains_key("rollback reported"));
+    Ok(())
+}
+
+fn check_hidden_certificate_survives_rotation(simulation: &mut Simulation) -> Outcome {
     simulation.rotate_keys(PAYER, 0)?;
     // Without the abstention, the new nodes and member 3 would complete this seal.
     simulation.crash_member(PAYEE);
@@ -212,6 +243,34 @@ fn new_nodes_without_the_log_lose_no_hidden_certificate_that_the_old_ones_have_s
         .wait_for("the payment", |it| it.ledger.view().get_account(BYZANTINE).accepted_outflow == 5)
 }
 
+#[test]
+fn pair_that_loses_a_disk_and_replaces_its_key_reports_a_rollback_only_if_that_node_wrote_alone()
+-> Outcome {
+    for (lost_index, has_written_alone) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut config = create_config(4, 0);
+        config.members[PAYER.index()].node_count = 2;
+        let mut simulation = start_network(config)?;
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+        simulation.run_for(2_000)?;
+        let hosts = simulation.get_hosts(PAYER);
+        let (lost_host, intact_host) = (hosts[lost_index], hosts[1 - lost_index]);
+        simulation.crash_process(intact_host);
+        if has_written_alone {
+            let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 5_000);
+            simulation.wait_for("the acceptance", |it| {
+                it.groups[PAYER.index()].client.payments[index].get_rank() > 0
+            })?;
+            simulation.checker.note_rollback(PAYER);
+        }
+        simulation.replace_disk(lost_host, DiskImage::default());
+        simulation.rotate_keys(PAYER, 0)?;
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+        simulation.finish()?;
+        assert_eq!(simulation.report.counts.contains_key("rollback reported"), has_written_alone);
+    }
+    Ok(())
+}
+
 /// Runs the random faults, load and Byzantine members of `seed` while honest members replace their keys.
 fn run_rotations(seed: u64) -> Outcome {
     let mut config = Config::from_seed(seed, Some(7));
@@ -222,11 +281,6 @@ fn run_rotations(seed: u64) -> Outcome {
     let members = Vec::from_iter(simulation.iter_honest_members());
     for index in [0, 1, 0] {
         simulation.run_for(simulation.config.fault_phase_ms / 5)?;
-        // Without its register, a pair cannot tell that a lost disk had nothing more than the other.
-        let hosts = simulation.get_hosts(members[index]);
-        if hosts.len() == 2 && hosts.iter().any(|&host| simulation.hosts[host].has_lost_writes) {
-            continue;
-        }
         if seed.is_multiple_of(3) {
             simulation.change_key(members[index], None)?;
         }
