@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """With a full queue, the log grows to several hundred MB, and a restart needs twice the documented 1 GB of memory.
 
 The member has 249,000 scheduled payments with 96 MB of texts, which is within the queue's limits. It then pays until

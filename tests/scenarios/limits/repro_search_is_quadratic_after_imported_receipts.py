@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """After a few imported receipts of a large batch with late details, each page of a search takes many seconds.
 
 A payer saves 10,000 payments in one batch while its payee is cut off, and then pauses. The payee's feed reports their

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A hung read of an archived segment must delay only the request that needs it.
 
 The indexes are on a healthy volume, as docs/storage.md advises. strace delays the leader's reads of its segments, like

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A member must keep paying while its index volume is well below the 90% of KupariDiskSpaceLow.
 
 The index is on a private tmpfs of 10 MiB, or with --control of 40 MiB. The script needs `unshare -Urm`.

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A node reads a whole index file into memory if the file ends with zeros, before it can discard that file.
 
 The script appends 2 GiB of zeros to a run of the id index. That is a large unfinished merge whose length has survived

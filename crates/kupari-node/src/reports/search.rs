@@ -6,6 +6,7 @@
 
 mod budget;
 mod filter;
+mod late_receipts;
 
 use std::cmp::max_by_key;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -15,15 +16,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Order;
 use kupari_protocol::api::{ListQuery, Listing, MAX_LIST_LIMIT, PaymentStatus, PaymentView};
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
-use kupari_types::{AccountId, Receipt};
+use kupari_types::AccountId;
 
 pub(super) use self::budget::PageBudget;
 use self::budget::READ_COST;
 pub use self::filter::Filter;
-use super::index::{Key, Segment};
+use self::late_receipts::LateReceipts;
 use super::row::{Row, list_rows};
 use super::{IndexView, ReportError, Reports, StatementCatalog};
-use crate::storage::EntryScanner;
 
 /// The read size for entries that the index selects. It covers a typical receipt.
 const LOOKUP_BUFFER_BYTES: u64 = 2 << 10;
@@ -210,8 +210,7 @@ impl Search {
         settled_next_sequences: &kupari_types::AccountMap<u64>,
     ) -> Result<ControlFlow<()>, ReportError> {
         let segments = view.segments.iter().map(AsRef::as_ref);
-        let late_segments: Vec<&Segment> =
-            segments.clone().filter(|segment| segment.summary.has_late_entry).collect();
+        let mut late_receipts = LateReceipts::new(segments.clone(), self.cursor.history_end.offset);
         let mut scanner = view.history.create_scanner(LOOKUP_BUFFER_BYTES);
         let filter = self.filter.clone();
         let lookups = filter.locate_keys(view)?;
@@ -236,8 +235,12 @@ impl Search {
                 }
                 let (entry, next) = scanner.read_entry(offset)?;
                 self.budget.add_cost(READ_COST);
-                let superseded =
-                    self.list_superseded_payers(&mut scanner, &entry, offset, &late_segments)?;
+                let superseded = late_receipts.list_superseded_payers(
+                    &mut scanner,
+                    &entry,
+                    offset,
+                    &mut self.budget,
+                )?;
                 if self.scan_entry(&entry, offset, &superseded, settled_next_sequences).is_break() {
                     return Ok(Break(()));
                 }
@@ -247,47 +250,6 @@ impl Search {
             self.budget.add_cost(if self.filter.is_lookup() { 0 } else { READ_COST });
         }
         Ok(Continue(()))
-    }
-
-    /// Returns the payers whose receipts in `entry` a later entry of the searched history repeats,
-    /// with the details that they may have lacked.
-    fn list_superseded_payers(
-        &self,
-        scanner: &mut EntryScanner<'_>,
-        entry: &HistoryEntry,
-        offset: u64,
-        late_segments: &[&Segment],
-    ) -> Result<Vec<AccountId>, ReportError> {
-        let mut payers = Vec::new();
-        for receipt in entry.get_receipts() {
-            let (header, Range { start, end }) =
-                (&receipt.certified.header, receipt.get_sequences());
-            let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
-            for segment in late_segments {
-                let sequences = segment.summary.find_sequences(header.payer);
-                if sequences.is_some_and(|range| range.contains(&header.first_sequence)) {
-                    late_offsets.extend(segment.find_entries(&[key..=key])?);
-                }
-            }
-            late_offsets.retain(|late_offset| {
-                (offset + 1..self.cursor.history_end.offset).contains(late_offset)
-            });
-            // The key omits the generation of the chain, so it also selects other batches.
-            for late_offset in late_offsets {
-                let (late_entry, _) = scanner.read_entry(late_offset)?;
-                let is_repeat = |late: &Receipt| {
-                    let sequences = late.get_sequences();
-                    (late.payer(), late.certified.header.index) == (header.payer, header.index)
-                        && sequences.start < end
-                        && start < sequences.end
-                };
-                if late_entry.get_receipts().iter().any(is_repeat) {
-                    payers.push(header.payer);
-                    break;
-                }
-            }
-        }
-        Ok(payers)
     }
 
     fn scan_entry(

@@ -29,6 +29,8 @@ use super::file::{
 
 /// A merge has at least this many inputs, and makes the oldest this many times larger.
 const MERGE_FACTOR: usize = 4;
+/// The merges' outputs may take this fraction of the volume's free space. The rest is for the writes that cannot wait.
+const FREE_SPACE_DIVISOR: u64 = 2;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Contiguous from the beginning of the history, oldest first.
@@ -165,6 +167,8 @@ impl Shared {
 
     /// Replaces the runs that `run` covers, and starts the merge that is then due.
     fn publish_run(self: &Arc<Self>, run: Run) -> io::Result<()> {
+        let space = rustix::fs::statvfs(&self.directory).ok().filter(|it| it.f_blocks > 0);
+        let free_bytes = space.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
         let (mut state, Coverage { start, end, .. }) = (self.lock_state(), run.get_coverage());
         let mut runs = state.runs.to_vec();
         let [first, last] =
@@ -174,7 +178,7 @@ impl Shared {
         state.merges.retain(|merge| *merge != (start.offset..end.offset));
         state.threads.retain(|thread| !thread.is_finished());
         if !self.is_stopping.load(Ordering::Relaxed)
-            && let Some(inputs) = state.select_merge()
+            && let Some(inputs) = state.select_merge(free_bytes / FREE_SPACE_DIVISOR)
         {
             let Coverage { start, end, .. } = join_coverages(&inputs);
             let shared = self.clone();
@@ -196,7 +200,16 @@ impl Shared {
             .and_then(|run| self.publish_run(run))
             .and_then(|()| inputs.iter().try_for_each(|run| remove_file(run.get_path())));
         if let Err(error) = result {
-            self.lock_state().merge_error = Some(error);
+            let (mut state, Coverage { start, end, .. }) =
+                (self.lock_state(), join_coverages(&inputs));
+            state.merges.retain(|merge| *merge != (start.offset..end.offset));
+            match error.kind() {
+                // The inputs are intact, and a later run starts the merge again.
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                    tracing::warn!(%error, "postponing a merge of the index")
+                }
+                _ => state.merge_error = Some(error),
+            }
             return;
         }
         // Closing a removed file frees its blocks, which must not delay a reader.
@@ -231,16 +244,19 @@ impl Shared {
 impl State {
     /// Returns adjacent runs that no merge is reading, of which the first is at most about a quarter.
     /// So each record is rewritten once whenever the history grows fourfold. Merges of small runs
-    /// overtake those of large ones.
-    fn select_merge(&self) -> Option<Vec<Arc<Run>>> {
+    /// overtake those of large ones. With the running merges, the runs have at most `max_bytes`.
+    fn select_merge(&self, max_bytes: u64) -> Option<Vec<Arc<Run>>> {
         let is_merging = |run: &Arc<Run>| {
             self.merges.iter().any(|merge| merge.contains(&run.get_coverage().start.offset))
         };
+        let merging_bytes: u64 =
+            self.runs.iter().filter(|run| is_merging(run)).map(|run| run.get_byte_count()).sum();
         self.runs.split(is_merging).find_map(|idle_runs| {
             let mut suffixes = (0..idle_runs.len()).map(|index| &idle_runs[index..]);
             let is_due = |runs: &&[Arc<Run>]| {
                 let byte_count: u64 = runs.iter().map(|run| run.get_byte_count()).sum();
                 runs.len() >= MERGE_FACTOR
+                    && merging_bytes + byte_count <= max_bytes
                     && byte_count + byte_count / 8 >= MERGE_FACTOR as u64 * runs[0].get_byte_count()
             };
             suffixes.find(is_due).map(<[_]>::to_vec)

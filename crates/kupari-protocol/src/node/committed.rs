@@ -11,6 +11,10 @@ use crate::history::HistoryStore;
 use crate::node_io::TaskInput;
 use crate::state::{HistorySink, MemberState};
 
+/// A start holds both generations of the log in memory, and a third copy while it reads or writes one. So a large
+/// snapshot is followed by only this much of a log, or by a quarter of its own size.
+const LARGE_LOG_BYTES: usize = 48 << 20;
+
 impl<H: HistoryStore> Node<H> {
     /// Returns the monotonic time from which committed entries are applied.
     pub(super) fn get_apply_time_ms(&self) -> u64 {
@@ -108,10 +112,11 @@ impl<H: HistoryStore> Node<H> {
         !self.replica.needs_snapshot() && self.history.get_end() == self.history_end
     }
 
-    /// Snapshots add at most a quarter to the bytes written. The threshold is random because every
+    /// Small snapshots add at most a quarter to the bytes written. The threshold is random because every
     /// member's log grows at the same rate, and a quorum must not pause at the same moment.
     pub(super) fn choose_snapshot_threshold(&mut self, snapshot_bytes: usize) {
-        let least = self.options.tuning.snapshot_log_bytes.max(4 * snapshot_bytes);
+        let log_bytes = (4 * snapshot_bytes).min(LARGE_LOG_BYTES.max(snapshot_bytes / 4));
+        let least = self.options.tuning.snapshot_log_bytes.max(log_bytes);
         let unapplied = if snapshot_bytes > 0 { self.replica.get_log_bytes() } else { 0 };
         self.snapshot_threshold = unapplied + self.rng.random_range(least..=least + least / 2);
     }

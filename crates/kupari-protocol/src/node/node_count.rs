@@ -7,7 +7,7 @@ use crate::history::HistoryStore;
 
 impl<H: HistoryStore> Node<H> {
     /// Takes, before the first input, the member's `record` in a view that is not in the log, and whether the
-    /// node that a pair has removed is declared lost.
+    /// node that it may have removed is declared lost.
     pub fn note_published_addresses(
         &mut self,
         record: Option<&AddressRecord>,
@@ -31,8 +31,10 @@ impl<H: HistoryStore> Node<H> {
         self.published_node_count = self.published_node_count.max(latest);
         let count = self.published_node_count.map(|(_, count)| count);
         self.replica.set_published_node_count(count, self.ledger_update.is_some());
-        // An admission's record has the serial 0.
-        if matches!(self.published_node_count, Some((1.., 1))) && !self.is_removed_node_lost {
+        // An admission's record has the serial 0. A pair's log and register show a former third node without a record.
+        let may_be_reduced =
+            matches!(self.published_node_count, Some((1.., 1))) || self.options.replicas.len() == 2;
+        if may_be_reduced && !self.is_removed_node_lost {
             self.replica.wait_for_removed_writer();
         }
     }

@@ -5,11 +5,12 @@ use kupari_types::AccountId;
 use super::Node;
 use crate::api::{
     AccessRequest, EventStart, FeedRequest, MAX_EVENT_LIMIT, Operation, QueueRequest, Request,
+    RequestError,
 };
 use crate::history::query::{PAGE_BYTE_LIMIT, PAGE_SCAN_LIMIT};
 use crate::history::{HistoryQuery, HistoryStore, ReadHint};
 use crate::message::{Direction, FeedMessage, PeerMessage};
-use crate::node_io::{Input, SiblingMessage};
+use crate::node_io::{Input, Origin, SiblingMessage};
 
 impl<H: HistoryStore> Node<H> {
     /// Returns what handling `input` would read. Such an input may be delayed, and overtaken by others.
@@ -43,6 +44,19 @@ impl<H: HistoryStore> Node<H> {
             _ => return None,
         };
         Some(ReadHint { query: Some(query), ..ReadHint::default() })
+    }
+
+    /// Takes an `input` whose reads would block. A request fails as waiting on `reason`, and the sender of anything else repeats it.
+    pub fn refuse_input(&mut self, input: Input, reason: &str) {
+        let origin = match input {
+            Input::Request { id, .. } => Origin::Local(id),
+            Input::SiblingMessage { from, message: SiblingMessage::Request { token, .. } } => {
+                Origin::Sibling(from, token)
+            }
+            _ => return,
+        };
+        self.effects
+            .push_back(origin.create_response(Err(RequestError::NotReady(reason.to_owned()))));
     }
 }
 

@@ -90,6 +90,7 @@ impl Replica {
         self.promise_term(term);
         self.role = Role::Follower { leader, heard_ms: self.clock.get_ms() };
         (self.next_candidacy_ms, self.own_term_begin) = (0, None);
+        self.node_count.lacks_third_log = false;
         self.takeover.end_claim();
         // A pair's new ballot began with writes that this node was not asked to acknowledge.
         self.is_voter &= !self.is_pair() || term.ballot == self.log.get_last_position().term.ballot;

@@ -3,11 +3,13 @@
 //! Voters that already run together may go on until they are restarted, because the new list's recovery needs
 //! them. The exception is a node that the new list omits: the others could never get what it wrote alone.
 
-use kupari_types::ledger::ClaimKind;
+use std::cmp::Ordering;
+
+use kupari_types::ledger::{ClaimKind, ReplicaId};
 
 use super::effective_record::SINGLE_ADDRESS_OWNER;
 use super::election::Votes;
-use super::rollback::LogOrigin;
+use super::rollback::{LogOrigin, decode_node_list};
 use super::{Replica, Role};
 
 /// What this process knows about the member's addresses on the ledger.
@@ -16,8 +18,10 @@ pub(super) struct NodeCount {
     published: Option<usize>,
     /// A block that this process has fetched agreed with its configuration.
     is_confirmed: bool,
-    /// The node that the pair has removed is not declared lost.
+    /// The node that the member may have removed is not declared lost.
     awaits_removed_writer: bool,
+    /// This pair's latest recovery was not begun, because it needed that node's log.
+    pub lacks_third_log: bool,
     /// This node's disk is empty or restored, so only the register can show whether it was one of a pair.
     pub reads_register: bool,
 }
@@ -39,7 +43,7 @@ impl Replica {
         }
     }
 
-    /// Makes a node with one address wait instead of rolling back, if the removed node of its pair
+    /// Makes a member with one or two addresses wait instead of rolling back, if the node that it has removed
     /// may have written alone, or has the only log.
     pub fn wait_for_removed_writer(&mut self) {
         self.node_count.awaits_removed_writer = true;
@@ -58,15 +62,32 @@ impl Replica {
             || self.is_voter && self.find_other_node_count().is_some_and(is_listed)
     }
 
+    /// Returns whether a pair's recovery of `kind` from this log would discard writes that only its removed third node has.
+    pub(super) fn needs_third_log(&self, kind: ClaimKind) -> bool {
+        const THIRD_REPLICA: ReplicaId = 2;
+        let (record, term) = (self.register.highest, self.log.get_last_position().term);
+        let has_third_node =
+            decode_node_list(term).is_some_and(|list| list.contains(&THIRD_REPLICA));
+        let is_needed = match record.ballot.cmp(&term.ballot) {
+            Ordering::Greater => record.owner == THIRD_REPLICA,
+            // Only a sole writer has a log of its own ballot that others lack.
+            Ordering::Equal => record.is_shared && has_third_node,
+            Ordering::Less => has_third_node,
+        };
+        kind == ClaimKind::Rollback
+            && self.node_count.awaits_removed_writer
+            && self.config.count_configured_nodes() == 2
+            && is_needed
+    }
+
     /// Returns what a node that may not begin a recovery waits on.
     pub(super) fn describe_node_count_wait(&self) -> Option<String> {
-        if self.is_awaiting_removed_writer() {
-            return Some(
-                "the data directory of the removed node, which may have later writes, or lost_replicas = [1]"
-                    .to_owned(),
-            );
-        }
         let configured = self.config.count_configured_nodes();
+        if self.is_awaiting_removed_writer() || self.node_count.lacks_third_log {
+            return Some(format!(
+                "the data directory of the removed node, which may have later writes, or lost_replicas = [{configured}]"
+            ));
+        }
         self.find_other_node_count().map(|published| {
             format!(
                 "an address book with the {published} nodes that this member has published; it has {configured}"

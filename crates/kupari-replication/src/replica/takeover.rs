@@ -274,6 +274,10 @@ impl Replica {
     }
 
     fn propose_record(&mut self, call: Call, kind: ClaimKind, expected: Option<WriterRecord>) {
+        self.node_count.lacks_third_log = self.needs_third_log(kind);
+        if self.node_count.lacks_third_log {
+            return self.takeover.drop_claim();
+        }
         let ballot = call.request.get_ballot();
         self.note_claim_evidence(ballot, kind);
         let withdrawal_term = self.takeover.withdrawal_term.unwrap_or(self.promised);

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -108,6 +109,8 @@ impl DiskHistory {
                 end: self.end,
                 entries: Vec::from_iter(first_entry),
                 memory_bytes: 0,
+                first_allowed_offset: 0,
+                needs_archive: AtomicBool::new(false),
             },
             ids,
             query,
@@ -129,8 +132,25 @@ impl DiskHistory {
 }
 
 impl ReadAhead {
+    /// Like [`Self::run`], but returns `self` instead of reading the archive, which may hang.
+    pub fn run_without_archive(mut self) -> Result<ReadAheadResult, Box<Self>> {
+        let archived_bytes = self.snapshot.reader.0.get_archived_bytes();
+        // A read of an entry includes the checksum before it.
+        self.snapshot.first_allowed_offset = archived_bytes + u64::from(archived_bytes > 0);
+        let result = self.read_entries();
+        if std::mem::take(self.snapshot.needs_archive.get_mut()) {
+            (self.snapshot.first_allowed_offset, self.snapshot.memory_bytes) = (0, 0);
+            return Err(self.into());
+        }
+        Ok(result)
+    }
+
     /// Blocks. A failed read is left to the core, which repeats it and handles the error.
     pub fn run(mut self) -> ReadAheadResult {
+        self.read_entries()
+    }
+
+    fn read_entries(&mut self) -> ReadAheadResult {
         let chunk_length = self.ids.len().div_ceil(MAX_THREAD_COUNT).max(MIN_IDS_PER_THREAD);
         let (snapshot, mut chunks) = (&self.snapshot, self.ids.chunks(chunk_length));
         let ids = thread::scope(|scope| {
@@ -155,7 +175,7 @@ impl ReadAhead {
         }
         ReadAheadResult {
             ids,
-            entries: self.snapshot.entries,
+            entries: std::mem::take(&mut self.snapshot.entries),
             truncation_count: self.truncation_count,
         }
     }
@@ -168,9 +188,29 @@ struct Snapshot {
     end: HistoryPosition,
     entries: Vec<EntryWithBounds>,
     memory_bytes: usize,
+    /// An entry before this offset is not read, and sets `needs_archive`.
+    first_allowed_offset: u64,
+    needs_archive: AtomicBool,
 }
 
 impl Snapshot {
+    fn check_offset(&self, offset: u64) -> io::Result<()> {
+        if offset < self.first_allowed_offset {
+            self.needs_archive.store(true, Ordering::Relaxed);
+            return Err(io::Error::other("the entry is in the archive"));
+        }
+        Ok(())
+    }
+
+    /// Fails if a lookup of `key` may read an entry that [`Self::check_offset`] refuses.
+    fn check_key(&self, key: IdKey<'_>) -> io::Result<()> {
+        if self.first_allowed_offset == 0 {
+            return Ok(());
+        }
+        let locations = self.index.find_id_locations(key, 0..self.first_allowed_offset)?;
+        locations.into_iter().try_for_each(|location| self.check_offset(location.entry_offset))
+    }
+
     fn find_ids(&self, ids: &[String]) -> Vec<(String, CachedId)> {
         let (mut results, mut last_entry) = (Vec::new(), None);
         let mut scanner = self.reader.create_scanner(READ_AHEAD_BYTES);
@@ -183,8 +223,9 @@ impl Snapshot {
         };
         for id in ids {
             IdKey::visit_lookups(id, |key| {
-                let found =
-                    find_id(&self.index, &self.reader.0, key, 0..self.end.offset, &mut read_entry);
+                let found = self.check_key(key).and_then(|()| {
+                    find_id(&self.index, &self.reader.0, key, 0..self.end.offset, &mut read_entry)
+                });
                 let found = found.ok().filter(|_| !key.is_normalized);
                 results.extend(found.map(|found| (key.text.to_owned(), (found, self.end.offset))));
             });
@@ -210,6 +251,7 @@ impl HistoryStore for Snapshot {
         if self.memory_bytes > ENTRY_CACHE_BYTES / 2 {
             return Err(io::Error::other("the entries exceed half of the cache"));
         }
+        self.check_offset(start.offset)?;
         let (entry, next) = self.reader.create_scanner(0).read_entry(start.offset)?;
         self.memory_bytes += entry.estimate_memory_bytes();
         Ok((self.entries.push_mut((start, entry.into(), next)).1.clone(), next))
@@ -217,6 +259,7 @@ impl HistoryStore for Snapshot {
 
     /// Fills only the page cache.
     fn read_encoded(&mut self, start: HistoryPosition) -> io::Result<(Vec<u8>, HistoryPosition)> {
+        self.check_offset(start.offset)?;
         self.reader.create_scanner(0).read_encoded(start.offset)
     }
 

@@ -23,6 +23,9 @@ pub(super) const GROWTH_BYTES: u64 = 256 << 10;
 /// A file that an unusually long generation grew beyond this is cut back when it is reused.
 const MAX_RETAINED_FILE_BYTES: u64 = 16 << 20;
 
+/// The size of each read that checks what was written.
+const CHECK_BYTES: usize = 1 << 20;
+
 /// The write position in the current generation. After any error it must not be used again.
 pub(in crate::storage) struct LogFiles {
     directory: PathBuf,
@@ -140,15 +143,20 @@ impl LogFiles {
     /// modification time hides a concurrent overwrite, but any older copy of the file lacks its end.
     /// An overwrite replaces the cached pages too, so the read need not reach the device.
     fn check_tail(&self, bytes: &[u8], write_start: u64) -> io::Result<()> {
-        let previous_length = self.previous_block.len();
-        let contents = &mut vec![0; previous_length + bytes.len()][..];
-        match self.file.read_at(contents, write_start - previous_length as u64) {
-            // It is no evidence of an overwrite, and the sync has made the write durable.
-            Err(error) if is_media_error(&error) => return Ok(()),
-            result => result?,
-        }
-        if contents.split_at(previous_length) != (&self.previous_block[..], bytes) {
-            return Err(create_external_change_error(self.file.get_path(), "overwritten"));
+        let mut offset = write_start - self.previous_block.len() as u64;
+        // The first read has both, so a small commit makes one.
+        let mut previous_block = &self.previous_block[..];
+        for chunk in bytes.chunks(CHECK_BYTES) {
+            let contents = &mut vec![0; previous_block.len() + chunk.len()][..];
+            match self.file.read_at(contents, offset) {
+                // It is no evidence of an overwrite, and the sync has made the write durable.
+                Err(error) if is_media_error(&error) => return Ok(()),
+                result => result?,
+            }
+            if contents.split_at(previous_block.len()) != (previous_block, chunk) {
+                return Err(create_external_change_error(self.file.get_path(), "overwritten"));
+            }
+            (offset, previous_block) = (offset + contents.len() as u64, &[]);
         }
         Ok(())
     }
@@ -178,9 +186,13 @@ impl LogFiles {
             return Ok(());
         }
         self.file.check_in_place(self.offset)?;
-        let mut contents = vec![0; self.offset as usize];
-        self.file.read_at(&mut contents, 0)?;
-        if crc32fast::hash(&contents) != self.checksum.clone().finalize() {
+        let mut hasher = crc32fast::Hasher::new();
+        for start in (0..self.offset).step_by(CHECK_BYTES) {
+            let mut contents = vec![0; CHECK_BYTES.min((self.offset - start) as usize)];
+            self.file.read_at(&mut contents, start)?;
+            hasher.update(&contents);
+        }
+        if hasher.finalize() != self.checksum.clone().finalize() {
             return Err(create_external_change_error(self.file.get_path(), "overwritten"));
         }
         self.modified_at = modified_at;

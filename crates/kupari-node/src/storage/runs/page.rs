@@ -43,7 +43,12 @@ pub(super) fn read_record<'a>(page: &mut &'a [u8]) -> Option<Record<'a>> {
 
 /// Covers the page's `file_offset` too, so that a misplaced page is found.
 pub(super) fn compute_checksum(bytes: &[u8], file_offset: u64) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(file_offset as u32);
+    let mut hasher = create_hasher(file_offset);
     hasher.update(bytes);
     hasher.finalize().to_le_bytes()
+}
+
+/// Starts a [`compute_checksum`] of bytes that are read in parts.
+pub(super) fn create_hasher(file_offset: u64) -> crc32fast::Hasher {
+    crc32fast::Hasher::new_with_initial(file_offset as u32)
 }

@@ -14,7 +14,9 @@ use kupari_protocol::history::HistoryPosition;
 use kupari_types::encoding::{decode, encode};
 
 use super::filter::Filter;
-use super::page::{Record, compute_checksum, find_key_hash, read_record, write_record};
+use super::page::{
+    Record, compute_checksum, create_hasher, find_key_hash, read_record, write_record,
+};
 use crate::storage::file::{create_corruption_error, describe_error, get_parent, is_media_error};
 
 const FORMAT_VERSION: u32 = 2;
@@ -61,8 +63,10 @@ impl Run {
         let mut run = Self { file, path: path.to_owned(), summary, filter };
         let trailer_offset = length.saturating_sub(TRAILER_BYTES);
         let summary_offset: u64 = decode(&run.read_bytes(trailer_offset..length)?)?;
-        run.summary =
-            decode(&run.read_checked(summary_offset.min(trailer_offset)..trailer_offset)?)?;
+        let summary_range = summary_offset.min(trailer_offset)..trailer_offset;
+        // The trailer has no checksum, so it may name the whole file.
+        run.verify_in_chunks(summary_range.clone())?;
+        run.summary = decode(&run.read_checked(summary_range)?)?;
         match run.summary.offsets[..] {
             [.., start, end] if run.summary.format_version == FORMAT_VERSION => {
                 run.filter = Filter(run.read_checked(start..end)?);
@@ -142,6 +146,24 @@ impl Run {
         }
     }
 
+    /// Makes the check of [`Self::read_checked`] with at most [`BUFFER_BYTES`] of memory.
+    fn verify_in_chunks(&self, range: Range<u64>) -> io::Result<()> {
+        let checksum_offset = range.end.saturating_sub(size_of::<u32>() as u64).max(range.start);
+        let mut hasher = create_hasher(range.start);
+        for start in (range.start..checksum_offset).step_by(BUFFER_BYTES) {
+            hasher
+                .update(&self.read_bytes(start..checksum_offset.min(start + BUFFER_BYTES as u64))?);
+        }
+        match self.read_bytes(checksum_offset..range.end)? == hasher.finalize().to_le_bytes() {
+            true => Ok(()),
+            false => Err(self.create_checksum_error(range.start)),
+        }
+    }
+
+    fn create_checksum_error(&self, offset: u64) -> io::Error {
+        create_corruption_error(&self.path, format_args!("invalid checksum at offset {offset}"))
+    }
+
     fn read_checked(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = self.read_bytes(range.clone())?;
         bytes.truncate(self.strip_checksum(&bytes, range.start)?.len());
@@ -153,10 +175,7 @@ impl Run {
             Some((contents, &checksum)) if checksum == compute_checksum(contents, offset) => {
                 Ok(contents)
             }
-            _ => Err(create_corruption_error(
-                &self.path,
-                format_args!("invalid checksum at offset {offset}"),
-            )),
+            _ => Err(self.create_checksum_error(offset)),
         }
     }
 }
