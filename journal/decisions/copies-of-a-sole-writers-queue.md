@@ -12,6 +12,8 @@
 The copies reuse the messages, holders, quota and cipher of the [copies of receipts](../../internals/recovery.md#copies-of-receipts), under a payee id that no account has. So a dishonest member gains no new way to make others store data.
 Their keys start with the index of the payer's head, which never goes back, and the log has the latest key. After a rollback the pair therefore fetches only what its log lacks.
 
+A replaced node key may be stolen, so a copy counts only under a key that the member has had since the end of its log. A forged one from that time can only add payments that need a confirmation.
+
 The payments return through the [requeue of a discarded log](requeue-and-restore.md), which already handles cancelled, paid and reconciled ids. That starts only after the forgotten ids are back, because copies of payments that were paid later could otherwise overfill the queue.
 
 **Cost.** A sole writer's answer for a payment that has to wait takes one more round trip and a holder's sync, and gets 503 without three holders. A backlog of funded payments is copied too, and uses the quota for receipts. Each takeover and join adds a record.

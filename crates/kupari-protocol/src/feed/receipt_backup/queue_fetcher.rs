@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Digest};
 
-use super::cipher::decrypt_item;
+use super::cipher::decrypt_with_secrets;
 use super::get_copy_count;
 use super::queue_copier::{QUEUE_PAYEE, QueueCopy};
 use crate::feed::record::FeedRecord;
@@ -46,25 +46,50 @@ fn can_requeue(step: &Step) -> bool {
     step.state().recovery().is_none() && !step.state().has_forgotten_ids()
 }
 
+/// Returns the secrets of the keys that the member has had since the end of its log, or else the present one.
+fn list_trusted_secrets(step: &Step) -> &[Digest] {
+    let (present, logged) =
+        (step.gate.key_version(), step.state().receipt_copies().queue.key_version);
+    let earlier_count = present.saturating_sub(logged.unwrap_or(present)) as usize;
+    &step.secrets[step.secrets.len().saturating_sub(earlier_count + 1)..]
+}
+
 impl QueueFetcher {
     /// Returns the role, if a member that `was_pair` recovers from a rollback, or the fetch after one has not ended.
     pub fn start_if_due(step: &mut Step, was_pair: bool) -> Option<Self> {
         let state = step.state().receipt_copies().queue;
+        if !was_pair && state.fetch_key.is_none() {
+            return None;
+        }
         let is_rollback = step.state().recovery().is_some() && step.state().is_rollback_reported();
-        let start_key = state.fetch_key.or((was_pair && is_rollback).then_some(state.last_key))?;
         if !step.is_version_9_active() || get_copy_count(step) == 0 {
             return None;
         }
+        let key_version = Some(step.gate.key_version());
+        if step.state().recovery().is_none()
+            && state.fetch_key.is_none()
+            && state.key_version != key_version
+        {
+            step.record_lazily(FeedRecord::SetQueueCopyState(QueueCopyState {
+                key_version,
+                ..state
+            }));
+        }
+        let start_key = state.fetch_key.or(is_rollback.then_some(state.last_key))?;
         record_fetch_key(step, Some(start_key));
+        Some(Self::new(step, start_key))
+    }
+
+    fn new(step: &Step, start_key: u64) -> Self {
         let create_scan = |peer| (peer, Scan { last_key: start_key, next_query_ms: 0 });
-        Some(Self {
+        Self {
             start_key,
             scans: iter_members_after(&step.membership, step.member).map(create_scan).collect(),
             received_keys: BTreeSet::new(),
             copies: BTreeMap::new(),
             progress_ms: step.now_ms(),
             next_requeue_ms: 0,
-        })
+        }
     }
 
     /// Returns whether a payment that the member does not know may be about to return.
@@ -85,8 +110,11 @@ impl QueueFetcher {
         else {
             return;
         };
-        let copies =
-            page.copies.iter().filter_map(|it| Some(decrypt_item::<QueueCopy>(step, &it.ciphertext)?.0));
+        let secrets = list_trusted_secrets(step);
+        let copies = page
+            .copies
+            .iter()
+            .filter_map(|it| Some(decrypt_with_secrets::<QueueCopy>(secrets, &it.ciphertext)?.0));
         for copy in copies.filter(|copy| copy.key > page.from_sequence) {
             *scan = Scan { last_key: scan.last_key.max(copy.key), next_query_ms: 0 };
             if self.received_keys.insert(copy.key) {
@@ -148,5 +176,35 @@ fn record_fetch_key(step: &mut Step, fetch_key: Option<u64>) {
     let state = step.state().receipt_copies().queue;
     if state.fetch_key != fetch_key {
         step.record(FeedRecord::SetQueueCopyState(QueueCopyState { fetch_key, ..state }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::feed::receipt_backup::cipher::encrypt_item;
+    use crate::history::ReceiptCopy;
+
+    #[test]
+    fn copy_under_a_key_that_was_replaced_before_the_end_of_the_log_is_ignored() {
+        for is_replaced in [false, true] {
+            let (mut step, holder) =
+                (Step::from_test_network(&TestNetwork::new(4, 100)), AccountId(1));
+            let ciphertext = encrypt_item(
+                &mut step,
+                &QueueCopy { key: 1, failure_count: 0, payments: Vec::new() },
+            );
+            step.secrets.extend(is_replaced.then(Digest::default));
+            let mut fetcher = QueueFetcher::new(&step, 0);
+            let copies = vec![ReceiptCopy { payee: QUEUE_PAYEE, next_sequence: 1, ciphertext }];
+            fetcher.handle_pages(
+                &step,
+                holder,
+                &[CopyPage { payee: QUEUE_PAYEE, from_sequence: 0, copies }],
+            );
+            assert_eq!(fetcher.copies.is_empty(), is_replaced);
+        }
     }
 }

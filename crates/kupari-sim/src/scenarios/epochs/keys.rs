@@ -263,7 +263,16 @@ fn pair_that_loses_a_disk_and_replaces_its_key_reports_a_rollback_only_if_that_n
             simulation.checker.note_rollback(PAYER);
         }
         simulation.replace_disk(lost_host, DiskImage::default());
+        // The client's retry would hide a loss.
+        let payments = &mut simulation.groups[PAYER.index()].client.payments;
+        let queued_payment = payments.pop_if(|_| has_written_alone);
         simulation.rotate_keys(PAYER, 0)?;
+        simulation.wait_for("the queue", |simulation| {
+            let state =
+                simulation.hosts[intact_host].process.as_ref().unwrap().node.get_committed_state();
+            state.list_unfinished_payments().len() == usize::from(has_written_alone)
+        })?;
+        simulation.groups[PAYER.index()].client.payments.extend(queued_payment);
         simulation.pay_and_wait(PAYER, PAYEE)?;
         simulation.finish()?;
         assert_eq!(simulation.report.counts.contains_key("rollback reported"), has_written_alone);
