@@ -12,3 +12,5 @@ With the honest answer, it banned the sender for `invalid payer signature`.
 **Cost.** None.
 
 **Tests.** `contract/old_key_signature_blocks_lone_settlement`.
+The same cause made a wiped member [ban an honest peer](../../reviews/final-check.md) in a network with light accounts and replaced keys.
+With the fix taken out, `wiped_member_bans_nobody_*` showed that ban in 7 of 12 seeds, and with it in none.

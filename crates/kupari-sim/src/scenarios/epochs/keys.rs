@@ -303,3 +303,35 @@ fn run_rotations(seed: u64) -> Outcome {
 fn promises_hold_across_rotations_under_random_faults() {
     run_seeds(700, run_rotations);
 }
+
+/// The checker fails if an honest member bans another. Each wiped member hears from its peers before the ledger.
+#[test]
+fn wiped_member_bans_nobody_in_a_network_with_light_accounts_and_replaced_keys() -> Outcome {
+    (1..=6).try_for_each(wipe_members_after_key_replacements)
+}
+
+fn wipe_members_after_key_replacements(seed: u64) -> Outcome {
+    let mut config = create_config(6, 0).with_light_accounts(3);
+    config.seed = seed;
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    let (mut simulation, members) = (start_network(config)?, [0, 1, 2, 3, 4, 5].map(AccountId));
+    for member in [PAYER, PAYEE] {
+        simulation.rotate_keys(member, 0)?;
+        simulation
+            .wait_for("the handover", |it| !it.membership.roster().has_pending_key_change())?;
+    }
+    for member in [0, 3, 4, 5].map(AccountId) {
+        simulation.crash_member(member);
+        simulation.ledger.disconnected_hosts.extend(simulation.get_hosts(member));
+        simulation.restore_member(member, DiskImage::default())?;
+        let payers = Vec::from_iter(members.into_iter().filter(|&it| it != member));
+        for _ in 0..20 {
+            simulation.submit_payment_from_each(&payers);
+            simulation.run_for(100)?;
+        }
+        simulation.ledger.disconnected_hosts.clear();
+        simulation.wait_for("its votes", |it| it.checker.is_voting(member))?;
+        simulation.pay_and_wait(member, PAYER)?;
+    }
+    simulation.finish().map(drop)
+}
