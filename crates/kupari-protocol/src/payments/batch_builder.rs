@@ -70,6 +70,10 @@ pub(crate) struct BatchBuilder {
     pub funds_check: FundsCheck,
     /// Whether the member had forgotten ids during a scan since the last reset.
     had_forgotten_ids: bool,
+    /// Whether the next scan waits for a confirmation of the clock, and examines only `ready`.
+    awaits_clock: bool,
+    /// The payments before this queue index were scanned before a reset, and so have waited.
+    first_never_scanned: QueueIndex,
     /// The latest header that was built here, and the parts that it commits to.
     built: Option<(Header, PaymentList, RemittanceSet)>,
 }
@@ -161,10 +165,12 @@ impl BatchBuilder {
 
     /// Makes the next scans read the whole queue. The claims remain.
     pub fn reset(&mut self) {
+        let first_never_scanned = self.first_never_scanned.max(self.first_unscanned);
         let Self { mut ready, ready_offset_ms, funds_check, .. } = std::mem::take(self);
         ready.retain(|candidate| candidate.claim.is_some());
         let retained_indexes = ready.iter().map(|candidate| candidate.queue_index).collect();
         *self = Self { ready, retained_indexes, ready_offset_ms, funds_check, ..Self::default() };
+        self.first_never_scanned = first_never_scanned;
     }
 
     /// Returns the payment at `queue_index` to the index, if a hold has removed it.
@@ -196,7 +202,19 @@ impl BatchBuilder {
     ) -> bool {
         let (mut queue_indexes, failures) = match self.list_omitted_payments(step) {
             Some(queue_indexes) => (queue_indexes, Vec::new()),
-            None if step.poll_deadline(self.next_scan_ms) => self.scan_queue(step, ancestors),
+            None if !step.clock.has_open_confirmation()
+                && step.poll_deadline(self.next_scan_ms) =>
+            {
+                let had_awaited_clock = self.awaits_clock;
+                let result = self.scan_queue(step, ancestors);
+                if self.awaits_clock {
+                    step.clock.request_confirmation(step.now);
+                }
+                if self.awaits_clock || had_awaited_clock {
+                    step.wake_at(0);
+                }
+                result
+            }
             None => return false,
         };
         self.undecided_failures.extend(failures);
@@ -256,14 +274,24 @@ impl BatchBuilder {
         }
     }
 
-    /// Moves every payment that may have become payable to `ready`, and sorts that.
-    fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
+    /// Moves every payment that may have become payable to `ready`, and sorts that. Returns whether one
+    /// of them may have expired during a pause: it has waited, or its client has set its expiry.
+    fn collect_ready(
+        &mut self,
+        outbox: &Outbox,
+        due_by_ms: u64,
+        ready_ms: u64,
+        available: u128,
+    ) -> bool {
+        let mut may_be_expired = false;
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
             self.first_unscanned = queue_index + 1;
             if self.retained_indexes.remove(&queue_index) {
                 continue;
             }
             let options = &payment.request.options;
+            may_be_expired |=
+                queue_index < self.first_never_scanned || options.expires_at_ms.is_some();
             match options.process_after_ms {
                 Some(due_ms) => self.scheduled.push(due_ms, queue_index),
                 None => self.ready.push(Candidate {
@@ -275,6 +303,7 @@ impl BatchBuilder {
                 }),
             }
         }
+        let ready_count = self.ready.len();
         while let Some(queue_index) = self.scheduled.pop_due(due_by_ms) {
             let priority =
                 outbox.queue().get(&queue_index).map(|payment| payment.request.options.priority);
@@ -291,6 +320,7 @@ impl BatchBuilder {
         }
         // The list consists of a few sorted runs, which the stable sort merges in linear time.
         self.ready.sort();
+        may_be_expired || self.ready.len() > ready_count
     }
 
     /// Returns the sum of the reservations that remain, and removes the others. `available` goes to
@@ -327,7 +357,13 @@ impl BatchBuilder {
         let (max_count, tip) = (get_max_payment_count(step), get_tip(step, ancestors));
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
-        self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
+        // The clock must be confirmed after the payments are collected, so later ones wait for the next scan.
+        self.awaits_clock = !self.awaits_clock
+            && self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available)
+            && step.clock.needs_confirmation;
+        if self.awaits_clock {
+            return Default::default();
+        }
         let mut reserved = self.renew_reservations(state, available);
         let reservations =
             self.ready.iter().filter(|entry| entry.claim == Some(FundsClaim::Reserved));

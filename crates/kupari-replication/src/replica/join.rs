@@ -32,6 +32,11 @@ impl Replica {
         matches!(self.get_sharing(), Some(Sharing::Unshared | Sharing::Joining(_)))
     }
 
+    /// Returns whether this node, if it leads, commits without any sibling.
+    pub fn commits_alone(&self) -> bool {
+        self.config.replicas.len() == 1 || self.is_sole_writer()
+    }
+
     pub(super) fn get_sharing(&self) -> Option<Sharing> {
         if let Role::Leader(leadership) = &self.role { Some(leadership.sharing) } else { None }
     }

@@ -210,6 +210,36 @@ fn delayed_answers_do_not_pay_an_expired_payment() -> Outcome {
     Ok(())
 }
 
+/// The payer's leader is paused while a payment expires and its funds arrive, and loses that time on
+/// both clocks.
+fn expire_payment_during_hidden_pause(mut simulation: Simulation) -> Outcome {
+    const PAUSE_MS: u64 = 30_000;
+    simulation.run_for(10_000)?;
+    let expires_at_ms = Some(simulation.get_true_ms() + PAUSE_MS / 2);
+    let options = PaymentOptions { expires_at_ms, ..PaymentOptions::default() };
+    let index = simulation.add_payment(UNFUNDED_UNIT_COUNT, options);
+    simulation.run_for(2_000)?;
+    let host = simulation.find_leader(PAYER).unwrap();
+    simulation.set_paused(host, true);
+    simulation.run_for(PAUSE_MS - 1_000)?;
+    let payee = &mut simulation.groups[PAYEE.index()].client;
+    let funds_index = payee.add_payment(PAYER, 2);
+    simulation.submit_payments(PAYEE.index(), &[funds_index]);
+    simulation.run_for(1_000)?;
+    simulation.hide_pause(host, PAUSE_MS);
+    simulation.set_paused(host, false);
+    assert_eq!(simulation.wait_for_outcome(index)?, Some(Failure::Expired));
+    Ok(())
+}
+
+#[test]
+fn payment_that_expires_during_a_hidden_pause_of_its_leader_is_not_paid() -> Outcome {
+    for member_count in [3, 4, 7] {
+        expire_payment_during_hidden_pause(start_single_nodes(member_count)?)?;
+    }
+    expire_payment_during_hidden_pause(start_network(create_config(4, 0))?)
+}
+
 #[test]
 fn default_expiry_counts_from_the_first_synchronization() -> Outcome {
     for (offset_ms, is_restarted) in
