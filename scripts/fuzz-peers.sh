@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Fuzzes the peer handlers under the guidance of edge coverage. internals/testing.md has the details.
+# Fuzzes the peer handlers, the mempool and the contract under the guidance of edge coverage. internals/testing.md has the details.
 # Usage: scripts/fuzz-peers.sh [DURATION] [PROCESS_COUNT] [FIRST_SEED]
 set -euo pipefail
 

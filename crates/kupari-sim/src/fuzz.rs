@@ -8,7 +8,9 @@ mod batches;
 mod keys;
 mod messages;
 mod traffic;
+mod transactions;
 
+use std::collections::BTreeSet;
 use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use self::batches::SignedBatch;
 use self::traffic::SharedTraffic;
 use crate::byzantine::Behavior;
 use crate::config::choose;
+use crate::faults::FaultKind::{CrashMember, CrashNode, CutSiblingLinks, LoseAllDisks, LoseDisk};
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 use crate::{Check, Config, Report, SimulationRng, Violation};
@@ -40,8 +43,39 @@ const EXTREME_VALUES: [u64; 10] =
 
 type Action = fn(&mut Attacker) -> Outcome;
 
-/// Each kind of action, with its weight.
-const ACTIONS: [(Action, usize); 17] = [
+/// The kinds of a case's actions, with their weights. Two bits of its `network_seed` select one of these.
+const PROFILES: [&[(Action, usize)]; 4] =
+    [&PAYMENT_ACTIONS, &LEDGER_ACTIONS, &PAYMENT_ACTIONS, &RECOVERY_ACTIONS];
+const RECOVERY_PROFILE_INDEX: usize = 3;
+
+const LEDGER_ACTIONS: [(Action, usize); 10] = [
+    (Attacker::submit_chain_transaction, 8),
+    (Attacker::submit_account_transaction, 4),
+    (Attacker::submit_owner_request, 3),
+    (Attacker::submit_generated_transactions, 3),
+    (Attacker::certify_next_batch, 4),
+    (Attacker::send_bundle, 2),
+    (Attacker::replace_key, 1),
+    (Attacker::start_payments, 2),
+    (Attacker::change_muting, 1),
+    (Attacker::pass_time, 2),
+];
+
+/// Makes the honest members back up, recover and hand over, so that those messages exist to be mutated.
+const RECOVERY_ACTIONS: [(Action, usize); 10] = [
+    (Attacker::replay_message, 10),
+    (Attacker::send_generated_messages, 3),
+    (Attacker::inject_fault, 3),
+    (Attacker::cancel_payment, 2),
+    (Attacker::start_payments, 3),
+    (Attacker::submit_account_transaction, 1),
+    (Attacker::replace_key, 1),
+    (Attacker::send_details, 1),
+    (Attacker::change_muting, 1),
+    (Attacker::pass_time, 3),
+];
+
+const PAYMENT_ACTIONS: [(Action, usize); 17] = [
     (Attacker::pass_time, 3),
     (Attacker::certify_next_batch, 3),
     (Attacker::send_conflicting_batch, 3),
@@ -55,11 +89,15 @@ const ACTIONS: [(Action, usize); 17] = [
     (Attacker::send_details, 2),
     (Attacker::replay_message, 5),
     (Attacker::change_muting, 1),
-    (Attacker::submit_transaction, 1),
+    (Attacker::submit_chain_transaction, 1),
     (Attacker::start_payments, 2),
     (Attacker::restart_member, 1),
     (Attacker::replace_key, 1),
 ];
+
+fn get_profile_index(network_seed: u64) -> usize {
+    (network_seed >> 8) as usize % PROFILES.len()
+}
 
 /// A network and the actions of its dishonest member. Its text form lists these numbers in hexadecimal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,13 +158,18 @@ impl FuzzCase {
     ///
     /// If the code under test does.
     pub fn run(&self) -> Result<Report, Violation> {
+        Ok(self.run_attacker()?.simulation.report)
+    }
+
+    fn run_attacker(&self) -> Outcome<Attacker> {
         let mut attacker = Attacker::start_network(self.network_seed)?;
-        match attacker.run_actions(&self.actions, self.network_seed.is_multiple_of(16)) {
+        let profile = PROFILES[get_profile_index(self.network_seed)];
+        match attacker.run_actions(profile, &self.actions, self.network_seed.is_multiple_of(16)) {
             // A receipt of format 2 does not show that its payer has left out an earlier one.
             Err(Violation { check: Check::Feed, .. }) if attacker.has_sent_legacy_page => {}
             outcome => outcome?,
         }
-        Ok(attacker.simulation.report)
+        Ok(attacker)
     }
 }
 
@@ -147,6 +190,13 @@ impl FromStr for FuzzCase {
     }
 }
 
+/// The first bytes of what the dishonest member has sent.
+#[derive(Default)]
+struct SentTags {
+    messages: BTreeSet<u8>,
+    transactions: BTreeSet<u8>,
+}
+
 struct Attacker {
     simulation: Simulation,
     /// Decides the choices of the current action.
@@ -162,12 +212,17 @@ struct Attacker {
     /// When the members that are cut off from the ledger reach it again.
     reconnection_ms: u64,
     has_sent_legacy_page: bool,
+    sent_tags: SentTags,
 }
 
 impl Attacker {
     fn start_network(seed: u64) -> Outcome<Self> {
         let mut rng = SimulationRng::seed_from_u64(seed);
-        let mut config = Config::create_fault_free(seed, choose(&mut rng, &[4, 4, 4, 5]));
+        let member_count = choose(&mut rng, &[4, 4, 4, 5]);
+        // A member can lose its disks beside the dishonest one only if f is at least 2.
+        let has_recoveries = get_profile_index(seed) == RECOVERY_PROFILE_INDEX;
+        let mut config =
+            Config::create_fault_free(seed, if has_recoveries { 7 } else { member_count });
         config.members.iter_mut().for_each(|member| member.node_count = 1);
         // A follower decodes every record.
         config.members[1].node_count = choose(&mut rng, &[1, 2, 3]);
@@ -196,12 +251,18 @@ impl Attacker {
             traffic,
             reconnection_ms,
             has_sent_legacy_page,
+            sent_tags: SentTags::default(),
         })
     }
 
     /// Checking for progress takes several times as long as the rest.
-    fn run_actions(&mut self, actions: &[u64], checks_progress: bool) -> Outcome {
-        let kinds = ACTIONS.iter().flat_map(|&(action, weight)| iter::repeat_n(action, weight));
+    fn run_actions(
+        &mut self,
+        profile: &[(Action, usize)],
+        actions: &[u64],
+        checks_progress: bool,
+    ) -> Outcome {
+        let kinds = profile.iter().flat_map(|&(action, weight)| iter::repeat_n(action, weight));
         let kinds = Vec::from_iter(kinds);
         for &action in actions {
             self.rng = SimulationRng::seed_from_u64(action);
@@ -210,8 +271,9 @@ impl Attacker {
                 self.simulation.ledger.disconnected_hosts.clear();
             }
         }
+        self.simulation.run_for(1_500)?;
+        self.check_contract()?;
         let simulation = &mut self.simulation;
-        simulation.run_for(1_500)?;
         (0..simulation.hosts.len()).try_for_each(|host| simulation.check_lone_settlement(host))?;
         if checks_progress { simulation.finish() } else { Ok(()) }
     }
@@ -291,6 +353,7 @@ impl Attacker {
             self.has_sent_legacy_page |=
                 page.receipts.iter().any(|receipt| receipt.certified.header.is_legacy());
         }
+        self.sent_tags.messages.insert(encode(&message)[0]);
         // The member has a link with each of its keys, whichever one its node uses.
         let simulation = &mut self.simulation;
         simulation.checker.observe_message(&message);
@@ -325,6 +388,27 @@ impl Attacker {
         self.simulation.run_for(duration_ms)
     }
 
+    /// Has a member's client cancel a payment that exceeds its funds, whose id the member then backs up.
+    fn cancel_payment(&mut self) -> Outcome {
+        let member_count = self.simulation.config.members.len();
+        let group = self.rng.random_range(0..member_count);
+        let payee = AccountId(((group + 1) % member_count) as u32);
+        let index = self.simulation.groups[group].client.add_payment(payee, 1_500);
+        self.simulation.submit_payments(group, &[index]);
+        self.simulation.run_for(100)?;
+        self.simulation.cancel_payment(group, index);
+        self.simulation.run_for(100)
+    }
+
+    /// Stops a node or a member for a while, or takes disks as far as the fault model allows.
+    fn inject_fault(&mut self) -> Outcome {
+        let kinds = [CrashNode, CrashMember, CutSiblingLinks, LoseDisk, LoseAllDisks];
+        let (kind, host) =
+            (self.choose(&kinds), self.rng.random_range(0..self.simulation.hosts.len()));
+        self.simulation.inject_fault(kind, host);
+        self.simulation.run_for(600)
+    }
+
     /// Restarts all nodes of an honest member, which then replays its log and asks for lock reports.
     fn restart_member(&mut self) -> Outcome {
         let (member, downtime_ms) = (self.choose_honest_member(), self.choose(&[0, 300]));
@@ -339,7 +423,21 @@ impl Attacker {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+
+    use kupari_types::ledger::Transaction;
+
     use super::*;
+
+    /// Returns the tags of `T` that are not in `sent_tags`. After a known tag, the decoder reads on or succeeds.
+    fn list_missing_tags<T: BorshDeserialize>(sent_tags: &BTreeSet<u8>) -> Vec<u8> {
+        let is_known = |&tag: &u8| {
+            let mut reader = &[tag, 0][..];
+            let mut bytes = io::Read::chain(&mut reader, io::Read::take(io::repeat(0), 1 << 10));
+            T::deserialize_reader(&mut bytes).is_ok() || reader.is_empty()
+        };
+        (0..=u8::MAX).filter(|tag| !sent_tags.contains(tag)).filter(is_known).collect()
+    }
 
     /// Minimized cases that made a log unreadable, overflowed the trie of totals, and indexed beyond packed
     /// payments. A change to the actions gives them another meaning.
@@ -352,13 +450,19 @@ mod tests {
     #[test]
     fn fuzz_handlers_with_a_dishonest_member() {
         let (mut rng, mut total) = (SimulationRng::seed_from_u64(1), Report::default());
+        let mut tags = SentTags::default();
         let stored_cases = STORED_CASES.map(|text| text.parse().unwrap());
         for case in stored_cases.into_iter().chain((0..150).map(|_| FuzzCase::generate(&mut rng))) {
             assert_eq!(case.to_string().parse(), Ok(case.clone()));
-            let result = std::panic::catch_unwind(|| case.run());
+            let result = std::panic::catch_unwind(|| case.run_attacker());
             let result = result.unwrap_or_else(|_| panic!("case {case} has panicked"));
-            total.merge_counts(&result.unwrap_or_else(|it| panic!("case {case}: {it}")));
+            let mut attacker = result.unwrap_or_else(|it| panic!("case {case}: {it}"));
+            total.merge_counts(&attacker.simulation.report);
+            tags.messages.append(&mut attacker.sent_tags.messages);
+            tags.transactions.append(&mut attacker.sent_tags.transactions);
         }
+        assert_eq!(list_missing_tags::<PeerMessage>(&tags.messages), [0; 0]);
+        assert_eq!(list_missing_tags::<Transaction>(&tags.transactions), [0; 0]);
         for name in ["certified format 2", "certified format 3", "replay", "replaced key"] {
             assert!(total.counts[&*format!("fuzz: {name}")] > 20, "{name}");
         }

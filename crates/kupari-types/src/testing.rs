@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
-pub use self::generator::iter_generated_values;
+pub use self::generator::{generate_value, iter_generated_values};
 #[cfg(feature = "test-keys")]
 pub use self::network::TestNetwork;
 use crate::encoding::{decode, encode};

@@ -13,7 +13,7 @@ use crate::report::Outcome;
 const LEDGER_OUTAGE_MS: u64 = 10_000;
 
 impl Attacker {
-    fn count_keys(&self) -> KeyVersion {
+    pub(super) fn count_keys(&self) -> KeyVersion {
         self.simulation.membership.registry.iter_signing_keys(DISHONEST).count() as KeyVersion
     }
 

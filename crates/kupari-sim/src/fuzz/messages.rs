@@ -1,4 +1,4 @@
-//! Builds the dishonest member's messages and transactions around its batches, with valid signatures,
+//! Builds the dishonest member's messages around its batches, with valid signatures,
 //! digests, paths and certificates.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use kupari_protocol::message::{
 };
 use kupari_types::crypto::{Signature, Signer};
 use kupari_types::encoding::{encode, write_varint};
-use kupari_types::ledger::{FraudProof, ObservedView, SignedView, Transaction};
+use kupari_types::ledger::{ObservedView, SignedView};
 use kupari_types::{
     Batch, Certificate, CompactBatch, CutEntry, Digest, Domain, Head, MemberSet, MerkleTree,
     PackedBatches, Receipt, SignedHeader,
@@ -96,7 +96,7 @@ impl Attacker {
     }
 
     /// Returns the entry of the member's latest certified header, if the member can form its certificate.
-    fn find_own_entry(&self) -> Option<CutEntry> {
+    pub(super) fn find_own_entry(&self) -> Option<CutEntry> {
         let entry = self.simulation.checker.chains.cut().get_entry(DISHONEST)?;
         let mut heads = self.list_certified().into_iter().map(|(_, head)| head);
         Some(CutEntry { head: heads.rfind(|head| head.header() == entry.head.header())?, ..entry })
@@ -344,26 +344,5 @@ impl Attacker {
             self.send_message(&[payee], message);
         }
         self.simulation.run_for(ANSWER_DELAY_MS)
-    }
-
-    pub(super) fn submit_transaction(&mut self) -> Outcome {
-        let [first, second] = [(); 2].map(|()| self.choose_batch());
-        let (payer, head) = (first.header().payer, self.find_own_entry());
-        let generation = first.header().generation();
-        let headers = [&first, &second].map(|batch| batch.signed().clone());
-        let (entries, locks) = (Vec::from_iter(head.clone()), headers[..1].to_vec());
-        let transaction = self.choose(&[
-            Transaction::SubmitLocks { payer, head: head.clone(), batches: vec![first.clone()] },
-            Transaction::SubmitLocks { payer, head, batches: vec![first, second] },
-            Transaction::SubmitCheckpoint { entries, locks },
-            Transaction::SubmitFraudProof(FraudProof::DoubleSpend(headers.into())),
-            Transaction::RequestSeal { generation },
-            Transaction::ReportSeals(vec![(payer, generation + 1)]),
-            Transaction::CloseAccount,
-        ]);
-        if let Some(transaction) = self.transmit_value(&transaction, 0.3) {
-            self.simulation.submit_as_member(DISHONEST, transaction);
-        }
-        Ok(())
     }
 }

@@ -6,6 +6,8 @@ use std::rc::Rc;
 
 use kupari_protocol::PeerMessage;
 use kupari_types::AccountId;
+use kupari_types::testing::generate_value;
+use rand::RngExt;
 
 use super::{Attacker, DISHONEST};
 use crate::report::Outcome;
@@ -73,6 +75,20 @@ impl Attacker {
     pub(super) fn change_muting(&mut self) -> Outcome {
         let muting = self.choose(&[Muting::Nothing, Muting::Aggregation, Muting::Everything]);
         self.traffic.replace_muting(muting);
+        Ok(())
+    }
+
+    /// Sends messages of any tag, whose fields are drawn as their decoders read them.
+    pub(super) fn send_generated_messages(&mut self) -> Outcome {
+        let recipients = self.choose_recipients();
+        for _ in 0..64 {
+            if let Some((message, _)) =
+                generate_value::<PeerMessage>(&[self.rng.random()], &mut self.rng)
+            {
+                self.send_message(&recipients, message);
+                self.simulation.run_for(2)?;
+            }
+        }
         Ok(())
     }
 

@@ -66,7 +66,7 @@ impl Read for Generator<'_> {
 }
 
 /// Returns a value whose encoding starts with `prefix`, and that encoding, unless the attempts run out.
-fn generate_value<T: BorshDeserialize>(
+pub fn generate_value<T: BorshDeserialize>(
     prefix: &[u8],
     rng: &mut Xoshiro256PlusPlus,
 ) -> Option<(T, Vec<u8>)> {
