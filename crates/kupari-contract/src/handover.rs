@@ -216,11 +216,11 @@ impl Contract {
             });
         }
         let governance = &self.state.governance;
+        let epoch = governance.first_bonded_epoch;
         if governance.upgrade.is_version_9_active()
-            && let Some(count) =
-                governance.roster.find_new_expired_count(governance.first_bonded_epoch)
+            && governance.roster.first_bonded_epoch() < epoch
         {
-            self.update_roster(|roster| roster.set_expired_change_count(count));
+            self.update_roster(|roster| roster.set_first_bonded_epoch(epoch));
         }
     }
 }

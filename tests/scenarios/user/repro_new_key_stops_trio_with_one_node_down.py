@@ -1,13 +1,14 @@
 # fixed:
 # fixed: --pair
 # fixed: --paused
+# fixed: --installed
 # open: --frozen
 # open: --pair --frozen
 """A trio with one node down must not stop paying because it replaces its node key. `rotate-keys` may refuse, and name the node.
 
 --pair uses two nodes, whose sole writer must continue with the new key. With --frozen the node fails after a freeze, so the
 command cannot refuse, and a pair has no sole writer. --paused stops its process instead of killing it.
---control keeps all nodes running.
+With --installed, the configuration names the new key before the command. --control keeps all nodes running.
 """
 
 import shutil
@@ -37,7 +38,11 @@ def reproduce_bug():
             firm.require_owner_command("freeze")
             if not IS_CONTROL:
                 firm.nodes[-1].kill()
-        result = firm.run_owner_command("rotate-keys", "--new-key-file", key_file)
+        options = ["--new-key-file", key_file]
+        if "--installed" in sys.argv:
+            shutil.copy(key_file, firm.nodes[0].directory / "member.key")
+            options += ["--old-key-file", firm.key_file]
+        result = firm.run_owner_command("rotate-keys", *options)
         if result.returncode == 0:
             for node in running_nodes:
                 shutil.copy(key_file, node.directory / "member.key")

@@ -258,3 +258,21 @@ fn departed_firm_is_a_former_member_once_its_epochs_have_expired_even_if_it_is_s
         assert_eq!(list_former_members(&fixture), [LEAVER]);
     }
 }
+
+#[test]
+fn key_of_a_slashed_member_is_unbonded_once_its_last_epoch_has_expired() {
+    let mut fixture = Fixture::from_version(4, 9);
+    fixture.execute_request(LEAVER, OwnerAction::Leave);
+    fixture.assert_applied(PAYEE, fixture.create_double_spend(LEAVER, 0));
+    fixture.run_handover(0..3);
+    fixture.run_handover(0..3);
+    let list_unbonded_keys = |fixture: &Fixture| {
+        let roster = &fixture.ledger.view().governance.roster;
+        Vec::from_iter((0..4).map(AccountId).filter(|&member| roster.is_key_unbonded(member, 0)))
+    };
+    fixture.produce_blocks(CLOSING_WINDOW - 1);
+    assert_eq!(list_unbonded_keys(&fixture), []);
+    fixture.produce_block();
+    assert_eq!(list_unbonded_keys(&fixture), [LEAVER]);
+    assert!(!fixture.ledger.view().governance.roster.is_unbonded(LEAVER), "its bond never returns");
+}

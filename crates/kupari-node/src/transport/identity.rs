@@ -104,18 +104,43 @@ impl Identities {
             .collect()
     }
 
-    /// Fails once a sibling, or more members than may lie, have refused `local` as a duplicate.
+    /// Fails once a sibling, or more members of the committee than may lie, have refused `local` as a duplicate.
     pub fn check_unique(
         &self,
         membership: &Membership,
         local: NodeId,
     ) -> Result<(), DuplicateNodeError> {
         let members = &self.refusing_members;
-        if members.contains(local.member) || members.len() > membership.committee.fault_tolerance()
+        if members.contains(local.member)
+            || membership.committee.count_members(members) > membership.committee.fault_tolerance()
         {
             let member = membership.registry.get_name(local.member).to_owned();
             return Err(DuplicateNodeError { member, replica: local.replica });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{AccountId, Committee, Roster};
+
+    use super::*;
+
+    #[test]
+    fn refusals_from_outside_the_committee_do_not_stop_a_node() {
+        let mut roster = Roster::default();
+        let members = (0..4).map(AccountId).collect();
+        roster.start_handover(Committee::new(&members, 1).unwrap());
+        roster.finish_handover();
+        let network = TestNetwork::new(6, 0);
+        let membership = network.membership.with_roster(&roster.into());
+        let local = NodeId { member: AccountId(0), replica: 0 };
+        let mut identities = Identities::default();
+        for (member, expected) in [(5, true), (4, true), (3, true), (2, false)] {
+            identities.refusing_members.insert(AccountId(member));
+            assert_eq!(identities.check_unique(&membership, local).is_ok(), expected);
+        }
     }
 }

@@ -18,7 +18,7 @@ pub type Epoch = u32;
 const JOINT_FLAG: u8 = 1;
 /// `first_version_9_epoch` follows the byte.
 const VERSION_9_FLAG: u8 = 2;
-/// `expired_change_count` follows that.
+/// `first_bonded_epoch` follows that.
 const EXPIRY_FLAG: u8 = 4;
 
 /// What a verifier of certificates needs besides the genesis file. It only grows.
@@ -36,8 +36,8 @@ pub struct Roster {
     unbonded: MemberSet,
     /// In a network that was founded in an earlier format version, the first epoch that started in version 9.
     first_version_9_epoch: Option<Epoch>,
-    /// The number of `key_changes` before which every epoch has expired. It is 0 until format version 9 is active.
-    expired_change_count: u32,
+    /// The first epoch that has not expired. It is 0 until format version 9 is active.
+    first_bonded_epoch: Epoch,
     /// The ledger's signature of the other fields, unless they are empty. A receipt carries the whole roster.
     signature: Option<Signature>,
 }
@@ -51,16 +51,16 @@ impl BorshSerialize for Roster {
             key_changes,
             unbonded,
             first_version_9_epoch,
-            expired_change_count,
+            first_bonded_epoch,
             signature,
         } = self;
-        let expired_change_count = Some(expired_change_count).filter(|&&count| count > 0);
+        let first_bonded_epoch = Some(first_bonded_epoch).filter(|&&epoch| epoch > 0);
         let flags = (u8::from(*is_joint) * JOINT_FLAG)
             | (u8::from(first_version_9_epoch.is_some()) * VERSION_9_FLAG)
-            | (u8::from(expired_change_count.is_some()) * EXPIRY_FLAG);
+            | (u8::from(first_bonded_epoch.is_some()) * EXPIRY_FLAG);
         (committees, flags).serialize(writer)?;
         first_version_9_epoch.iter().try_for_each(|epoch| epoch.serialize(writer))?;
-        expired_change_count.iter().try_for_each(|count| count.serialize(writer))?;
+        first_bonded_epoch.iter().try_for_each(|epoch| epoch.serialize(writer))?;
         (admitted, key_changes, unbonded, signature).serialize(writer)
     }
 }
@@ -73,7 +73,7 @@ impl BorshDeserialize for Roster {
         }
         let first_version_9_epoch =
             (flags & VERSION_9_FLAG != 0).then(|| Epoch::deserialize_reader(reader)).transpose()?;
-        let expired_change_count = (flags & EXPIRY_FLAG != 0)
+        let first_bonded_epoch = (flags & EXPIRY_FLAG != 0)
             .then(|| NonZeroU32::deserialize_reader(reader))
             .transpose()?
             .map_or(0, NonZeroU32::get);
@@ -87,7 +87,7 @@ impl BorshDeserialize for Roster {
             key_changes,
             unbonded,
             first_version_9_epoch,
-            expired_change_count,
+            first_bonded_epoch,
             signature,
         })
     }
@@ -178,22 +178,27 @@ impl Roster {
     }
 
     /// Returns whether no bond answers for the key with which `account` endorsed in `epoch`: the account's bond
-    /// has returned, or the key is frozen and its last epoch has expired.
+    /// has returned, or every epoch of that key has expired. The latter covers frozen keys and slashed members.
     pub fn is_key_unbonded(&self, account: AccountId, epoch: Epoch) -> bool {
-        let mut expired_changes = self.key_changes.iter().take(self.expired_change_count as usize);
-        self.is_unbonded(account)
-            || expired_changes.any(|change| change.account == account && epoch < change.epoch)
+        let expired_epochs = epoch.saturating_add(1)..=self.first_bonded_epoch;
+        let is_expired_freeze = |change: &KeyChange| {
+            change.account == account && expired_epochs.contains(&change.epoch)
+        };
+        // The founders, who are not in `committees`, are committee 0.
+        let has_left = (self.first_bonded_epoch / 2).checked_sub(1).is_some_and(|expired_count| {
+            self.committees.iter().skip(expired_count as usize).all(|it| !it.contains(account))
+        });
+        self.is_unbonded(account) || has_left || self.key_changes.iter().any(is_expired_freeze)
     }
 
-    /// Returns the number of key changes before which every epoch has expired, if the roster has a lower one.
-    pub fn find_new_expired_count(&self, first_bonded_epoch: Epoch) -> Option<u32> {
-        let count = self.key_changes.partition_point(|it| it.epoch <= first_bonded_epoch) as u32;
-        (count > self.expired_change_count).then_some(count)
+    /// Returns the first epoch that has not expired, as far as the roster shows.
+    pub fn first_bonded_epoch(&self) -> Epoch {
+        self.first_bonded_epoch
     }
 
-    /// Takes the result of [`Self::find_new_expired_count`].
-    pub fn set_expired_change_count(&mut self, count: u32) {
-        self.expired_change_count = count;
+    /// Notes that the epochs before `epoch` have expired.
+    pub fn set_first_bonded_epoch(&mut self, epoch: Epoch) {
+        self.first_bonded_epoch = epoch;
     }
 
     /// Returns whether `epoch` was still live when format version 9 became active, so that the members have a
@@ -218,7 +223,7 @@ impl Roster {
             && self.committees.starts_with(&earlier.committees)
             && self.admitted.starts_with(&earlier.admitted)
             && self.key_changes.starts_with(&earlier.key_changes)
-            && self.expired_change_count >= earlier.expired_change_count
+            && self.first_bonded_epoch >= earlier.first_bonded_epoch
             && earlier.unbonded.iter().all(|account| self.is_unbonded(account))
     }
 

@@ -122,7 +122,10 @@ impl OwnerArgs {
             None => (false, ledger.get_membership().await?),
         };
         let account = membership.registry.find_account(name);
-        let account = account.with_context(|| format!("{name:?} is not a member"))?;
+        let account = account.with_context(|| match has_latest_roster {
+            true => format!("{name:?} is not a member"),
+            false => format!("{name:?} is not in this machine's roster, and the ledger runs an earlier release that shows its own only to a current node key; pass --config"),
+        })?;
         Ok(OwnerSession {
             args: self,
             config_file,
@@ -146,11 +149,9 @@ impl OwnerSession<'_> {
         self.args.output.is_some()
     }
 
-    /// Returns the configured node, if its key is or was one of the account's.
-    pub fn load_node(&self) -> Option<Setup> {
-        let public_key = self.read_node_keys().ok()?.get_public_key();
-        self.membership.registry.iter_signing_keys(self.account).find(|key| **key == public_key)?;
-        Setup::new(self.config.clone()?).ok()
+    /// Returns the configuration, whose key may be any.
+    pub fn config(&self) -> Option<&Config> {
+        self.config.as_ref()
     }
 
     /// Adopts a node's roster in which the account has a later key than in `membership`, if there is one.
@@ -179,6 +180,17 @@ impl OwnerSession<'_> {
     ) -> Result<()> {
         let (membership, args) = (&self.membership, self.args);
         let (status, signed_status) = self.ledger.get_owner_status(self.account).await?;
+        if action == OwnerAction::Leave
+            && self
+                .find_view()
+                .await?
+                .is_some_and(|it| it.governance.get_owner(self.account).key.is_none())
+        {
+            eprintln!(
+                "warning: the node key is still the owner key, and alone redeems the balance and the bond. \
+                 Keep it until then, or run kupari member set-owner-key"
+            );
+        }
         let request = OwnerRequest::from_status(membership, status, action);
         let Some(path) = &args.output else { return self.sign_request(request, key_proof).await };
         if let Some(setup) = self.load_leaving_node(&request)? {
