@@ -12,3 +12,5 @@ refuses, after which this one sends its roster. So it needs no new format. Ignor
 **Cost.** A wrong key or name is reported after up to 10 s if the ledger and the nodes hang. A node sends its roster to anybody, twice a second at most.
 
 **Tests.** `membership/wiped_node_exits_without_a_roster`, `operator/new_key_blocks_rebuild_and_restore`, `operator/admitted_member_blocks_rebuild`, `record/empty_node_exits_after_key_replacement`.
+
+A node that reaches nobody at its first start with a new key still exits. Waiting instead was rejected: it cannot tell that key from a wrong file, which `node run` must report. The service restarts it every second without a limit, and it could do nothing meanwhile.
