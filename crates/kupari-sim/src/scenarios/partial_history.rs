@@ -163,3 +163,25 @@ fn promises_hold_under_random_faults_during_a_copy() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the node does not vote without the history")]
+fn node_of_a_pair_votes_before_it_has_the_history() {
+    let mut config = create_config(4, 0);
+    config.members[PAYER.index()].node_count = 2;
+    (config.tuning.snapshot_log_bytes, config.tuning.history_page_bytes) = (1, 1);
+    let mut simulation = start_network(config).unwrap();
+    (0..EARLY_PAYMENT_COUNT).for_each(|_| _ = simulation.pay_and_wait(PAYER, PAYEE).unwrap());
+    simulation.crash_member(PAYER);
+    simulation.start_member(PAYER).unwrap();
+    simulation.pay_and_wait(PAYER, PAYEE).unwrap();
+    simulation.wait_for_voters().unwrap();
+    simulation.network.sibling_filter = |message| !matches!(message, SiblingMessage::FetchHistory { start, .. } if start.offset > 0);
+    let host = simulation.get_hosts(PAYER)[1];
+    simulation.replace_disk(host, DiskImage::default());
+    simulation.start_process(host).unwrap();
+    simulation.run_for(20_000).unwrap();
+    let status = simulation.get_node_status(host);
+    assert!(status.missing_history_bytes > 0);
+    assert!(status.replication.is_voter, "the node does not vote without the history");
+}

@@ -156,6 +156,11 @@ pub(super) async fn publish_addresses(
         "there are {found} addresses, but the member has {expected} nodes; pass --change-node-count to change that"
     );
     kupari_node::check_node_count_change(expected, found)?;
+    if let Some(started_count) = setup.read_started_node_count() {
+        kupari_node::check_node_count_change(started_count, found).with_context(|| {
+            format!("this node last started as one of {started_count}; restart the member's {expected} nodes first")
+        })?;
+    }
     let session = LedgerSession::for_member(ledger, setup)?;
     let published = session.get_view().await?.governance.addresses.get(&setup.member).cloned();
     let serial = published.map_or(1, |record| record.serial + 1);
