@@ -199,6 +199,7 @@ fn new_nodes_without_the_log_lose_no_hidden_certificate_that_the_old_ones_have_s
     simulation.propose_next_batch(&[(AccountId(3), 5)], &[PAYER, PAYEE])?;
     simulation.checker.note_rollback(PAYER);
     simulation.replace_disk(simulation.get_hosts(PAYER)[0], DiskImage::default());
+    simulation.rotate_keys(PAYER, 0)?;
     check_hidden_certificate_survives_rotation(&mut simulation)
 }
 
@@ -222,6 +223,12 @@ fn pair_that_reports_no_rollback_loses_no_hidden_certificate_that_its_sole_write
     simulation.checker.note_rollback(PAYER);
     simulation.replace_disk(hosts[0], DiskImage::default());
     simulation.network.filter = None;
+    simulation.rotate_keys(PAYER, 0)?;
+    // The pair needs every other member as a witness.
+    simulation.wait_for("a leader", |it| it.find_leader(PAYER).is_some())?;
+    simulation.run_for(500)?;
+    let state = simulation.hosts[hosts[1]].process.as_ref().unwrap().node.get_committed_state();
+    assert!(state.abstains_on_active(BYZANTINE));
     check_hidden_certificate_survives_rotation(&mut simulation)?;
     simulation.run_for(10_000)?;
     assert!(simulation.report.counts.contains_key("restart reported"));
@@ -230,7 +237,6 @@ fn pair_that_reports_no_rollback_loses_no_hidden_certificate_that_its_sole_write
 }
 
 fn check_hidden_certificate_survives_rotation(simulation: &mut Simulation) -> Outcome {
-    simulation.rotate_keys(PAYER, 0)?;
     // Without the abstention, the new nodes and member 3 would complete this seal.
     simulation.crash_member(PAYEE);
     simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
