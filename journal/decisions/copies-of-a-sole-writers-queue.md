@@ -17,4 +17,4 @@ A replaced node key may be stolen, so a copy counts only under a key that the me
 The payments return through the [requeue of a discarded log](requeue-and-restore.md), which already handles cancelled, paid and reconciled ids. That starts only after the forgotten ids are back, because copies of payments that were paid later could otherwise overfill the queue.
 
 **Cost.** A sole writer's answer for a payment that has to wait takes one more round trip and a holder's sync, and gets 503 without three holders. A backlog of funded payments is copied too, and uses the quota for receipts. Each takeover and join adds a record.
-A returned payment has a new `accepted_at`, needs a confirmation, and lacks the approvals since its copy. A member's only node makes no copies, because it must accept payments while it is cut off.
+A returned payment has a new `accepted_at`, needs a confirmation, and lacks the approvals since its copy. Tokens and alerts have no copy, which `controls/sole_writer_disk_loses_token` shows. No copy was built for them: one that is returned after a rollback could undo a later change, and its loss only denies access. A member's only node makes no copies, because it must accept payments while it is cut off.
