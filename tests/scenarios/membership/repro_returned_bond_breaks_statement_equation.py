@@ -14,13 +14,12 @@ def reproduce_bug():
         else:
             firm.require_owner_command("leave", "--yes")
             require_value(wait_until(lambda: network.get_account(firm)["bond_minor"] == "0", 60, 1), "the bond returns")
-        network[0].require_payment("later", firm.name, 9, allow_closed_payee=True)
 
         def list_statements():
             statements = node.call_api("GET", "/v1/statements")[1].get("data", [])
-            return any(it["received_minor"] == "9" for it in statements) and statements
+            return (IS_CONTROL or any(it["bond_minor"] == "0" for it in statements)) and statements
 
-        for statement in require_value(wait_until(list_statements, 60, 0.5), "the later payment settles"):
+        for statement in require_value(wait_until(list_statements, 60, 0.5), "the last statement"):
             figures = {key: int(value) for key, value in statement.items() if re.search("bond|slashed", key)}
             difference = figures["opening_bond_minor"] - figures["slashed_minor"] - figures["bond_minor"]
             if difference != figures.get("returned_bond_minor", 0):
