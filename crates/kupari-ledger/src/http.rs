@@ -39,7 +39,8 @@ use kupari_types::ledger::api::{
 };
 use kupari_types::ledger::{
     BlockId, FORMAT_VERSION_HEADER, HeightAnswer, LedgerSigned, LedgerStatement, LedgerTimestamp,
-    OwnerStatus, SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery, Transaction,
+    OwnerStatus, SettlementList, SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery,
+    Transaction,
 };
 use kupari_types::{AccountId, Digest};
 use serde::Deserialize;
@@ -61,6 +62,7 @@ pub(crate) use self::restore::create_restore_router;
 pub(crate) use self::server::{accept_connections, accept_socket};
 pub(crate) use self::tls::{TlsIdentity, create_tls_acceptor};
 use self::upload::Upload;
+use crate::former_members::Access;
 use crate::producer::{Publication, Shared};
 
 const BINARY: &str = "application/octet-stream";
@@ -145,6 +147,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route_layer(from_fn_with_state(access.clone(), identify_sender));
     // A light account or a former member may call these, but reads only its own state.
     let own_routes = Router::new()
+        .route("/v1/updates", post(updates::get_update))
         .route("/v1/accounts", get(get_accounts))
         .route("/v1/settlements", get(list_settlements))
         .route("/v1/timestamp", get(get_timestamp))
@@ -156,7 +159,6 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
     Router::new()
         .route("/v1/settled-head", get(get_settled_head))
         .route("/v1/view", get(get_view))
-        .route("/v1/updates", post(updates::get_update))
         .route("/v1/view/unsigned", post(updates::check_unsigned_view))
         .route("/v1/blocks/{height}", get(get_block))
         .route_layer(from_fn(refuse_restricted_reader))
@@ -366,10 +368,14 @@ async fn list_settlements(
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
     reader.check_account(query.member)?;
-    // A pair has its payer's count of all payments.
-    if query.with_pairs && reader.0.is_some() {
+    if reader.0.is_some_and(AccountId::is_light) {
         return Err(ApiError::RestrictedReader);
     }
+    // A pair has its payer's count of all payments, so a former member gets no settlement after its last block.
+    let last = match reader.0.and_then(|member| server.shared.former_members.find_access(member)) {
+        Some(Access::Ended { settlement_count, .. }) => query.last.min(settlement_count),
+        _ => query.last,
+    };
     let member_count = server.shared.membership.get().registry.account_count();
     if (query.member.index()) >= member_count {
         return Err(create_member_error(member_count));
@@ -384,9 +390,9 @@ async fn list_settlements(
         }
         let list = shared
             .create_settlement_reader(&publication)
-            .read_settlements(&query)
+            .read_settlements(&SettlementQuery { last, ..query })
             .map_err(report_unreadable_settlement)?;
-        Ok(create_signed_response(shared, list))
+        Ok(create_signed_response(shared, SettlementList { query, ..list }))
     };
     server.run_blocking(&server.file_threads, read_signed_list).await
 }

@@ -3,6 +3,7 @@
 mod clock;
 mod config;
 mod first_block;
+mod former_members;
 mod http;
 mod lost_blocks;
 mod mirror;

@@ -1,6 +1,6 @@
 //! The block loop: select, execute, commit, and only then publish.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Config;
 use crate::clock::{BlockClock, Reading};
+use crate::former_members::{FormerMembers, LastBlock};
 use crate::lost_blocks::ChainEvidence;
 use crate::mirror::MirroredStore;
 use crate::rebase::rebase_chain;
@@ -38,9 +39,6 @@ use crate::storage::{
 pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
 /// How long a request waits for the mirror.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The blocks, besides a challenge window, in which a former member's nodes fetch the statement of its bond's return.
-const LAST_STATEMENT_BLOCK_COUNT: u64 = 64;
 
 /// Nearly all nodes have one of the latest few blocks, or none.
 const MAX_ENCODED_UPDATE_COUNT: usize = 8;
@@ -68,8 +66,6 @@ pub(crate) struct Publication {
     /// The latest answers to an [`UpdateQuery`] without `head_indexes`, oldest first.
     encoded_updates: Mutex<VecDeque<(ViewBase, Arc<SharedBody>)>>,
     pub(crate) accounts_json: Bytes,
-    /// By former member, the last block that its nodes may fetch.
-    pub(crate) former_members: BTreeMap<AccountId, u64>,
     pub(crate) deposits: DepositIndex,
     pub(crate) incoming: IncomingIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
@@ -99,17 +95,7 @@ impl Publication {
         let mut incoming = previous.map(|previous| previous.incoming.clone()).unwrap_or_default();
         incoming.update(contract.accepted_cut());
         membership.registry.light().insert_all(&view.light);
-        let window = membership.config.genesis().parameters.challenge_window_blocks;
-        let get_last_height = |member| match previous {
-            Some(previous) => previous.former_members.get(&member).copied().unwrap_or(
-                view.height.saturating_add(window).saturating_add(LAST_STATEMENT_BLOCK_COUNT),
-            ),
-            None => 0,
-        };
-        let former_members = view.list_former_members(membership);
-        let former_members = former_members.iter().map(|it| (it, get_last_height(it))).collect();
         Ok(Arc::new(Self {
-            former_members,
             deposits,
             incoming,
             encoded_view: OnceLock::new(),
@@ -125,6 +111,14 @@ impl Publication {
             unchanged_height,
             view: view.into(),
         }))
+    }
+
+    fn update_former_members(&self, membership: &Membership, former_members: &FormerMembers) {
+        former_members.add_block(membership, &self.view, || LastBlock {
+            view: LedgerSigned::clone(&self.signed_view),
+            accepted: self.accepted.clone(),
+            sealed_rows: self.sealed_rows.clone(),
+        });
     }
 
     pub(crate) fn encode_view(&self) -> &SharedBody {
@@ -170,16 +164,11 @@ impl Publication {
             }
             body.bytes.slice(..body.bytes.len() - NO_HEADS.len())
         };
-        let mut sealed_rows = Vec::new();
-        let heads = query.head_indexes.as_ref().map(|head_indexes| {
-            let block = self.view.get_block_id();
-            let heads = AcceptedHeads::select(block, &self.accepted, head_indexes);
-            sealed_rows = self.sealed_rows.select(&heads.entries);
-            LedgerSigned::sign(shared.membership.get(), &*shared.keys, heads)
-        });
-        let mut suffix = encode(&heads);
-        encode_extension(&sealed_rows, &mut suffix).expect("writing to a Vec cannot fail");
-        EncodedUpdate::Parts([view, suffix.into()])
+        let block = self.view.get_block_id();
+        EncodedUpdate::Parts([
+            view,
+            shared.encode_heads(query, block, &self.accepted, &self.sealed_rows),
+        ])
     }
 }
 
@@ -192,6 +181,7 @@ pub(crate) struct Shared {
     pub(crate) store: Arc<MirroredStore>,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
+    pub(crate) former_members: FormerMembers,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
     evidence: Mutex<ChainEvidence>,
@@ -202,6 +192,25 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn get_publication(&self) -> Arc<Publication> {
         self.publication.borrow().clone()
+    }
+
+    /// Returns what follows the view in the answer to `query`, from the `accepted` cut and the `rows` of `block`.
+    pub(crate) fn encode_heads(
+        &self,
+        query: &UpdateQuery,
+        block: BlockId,
+        accepted: &Cut,
+        rows: &SealedRows,
+    ) -> Bytes {
+        let mut sealed_rows = Vec::new();
+        let heads = query.head_indexes.as_ref().map(|head_indexes| {
+            let heads = AcceptedHeads::select(block, accepted, head_indexes);
+            sealed_rows = rows.select(&heads.entries);
+            LedgerSigned::sign(self.membership.get(), &*self.keys, heads)
+        });
+        let mut suffix = encode(&heads);
+        encode_extension(&sealed_rows, &mut suffix).expect("writing to a Vec cannot fail");
+        suffix.into()
     }
 
     /// Blocks while a fraud proof is verified, so call it outside the asynchronous threads.
@@ -338,7 +347,10 @@ impl Producer {
             view.time_ms,
             Instant::now().into(),
         );
+        let former_members = FormerMembers::new(&config.data_directory);
+        publication.update_former_members(&membership, &former_members);
         let shared = Shared {
+            former_members,
             keys,
             rollback: RollbackDetector::new(config),
             directory,
@@ -404,6 +416,7 @@ impl Producer {
             "the mirror had later blocks: this process was resumed from a snapshot, or a second ledger runs"
         );
         let publication = Publication::new(membership, keys, &self.chain, None)?;
+        publication.update_former_members(membership, &self.shared.former_members);
         let view = publication.view.clone();
         *self.shared.lock_clock() = BlockClock::new(
             membership.committee.member_count(),
@@ -492,6 +505,7 @@ impl Producer {
         membership.update(self.chain.contract.membership());
         let publication = Publication::new(membership.get(), keys, &self.chain, Some(&previous))?;
         self.shared.lock_clock().set_committee(&membership.get().committee);
+        publication.update_former_members(membership.get(), &self.shared.former_members);
         self.shared.lock_evidence().add_block(&publication.view);
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();

@@ -17,7 +17,7 @@ use crate::settlements::decode_block_id;
 use crate::storage::{DataDirectory, decode_checked_prefix, decode_contract};
 
 /// Above the number of blocks by which the quota of settlements delays a challenge window.
-const MAX_WINDOW_DELAY_BLOCKS: u64 = 16;
+pub(crate) const MAX_WINDOW_DELAY_BLOCKS: u64 = 16;
 
 /// Replaces the chain of `primary`, which [has lost history](Primary::has_lost_history). Both processes support `version`.
 pub(crate) fn rebase_chain<L: Link>(

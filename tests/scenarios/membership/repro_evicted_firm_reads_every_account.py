@@ -3,7 +3,7 @@
 """Only the members, the issuer and the operator can read the ledger (docs/ledger.md, "Running it", and docs/limits.md).
 
 The members evict m4, and its bond returns. m0 then pays m1, and m4 runs `kupari ledger accounts`, which must show only m4.
-With --running, m4's node keeps running, and must get the statement of that return. It must then have no access to the ledger, and no link.
+With --running, m4's node keeps running, and must get the statement of that return. It must then get no further block, and have no link.
 """
 
 from support.founded_network import *
@@ -17,7 +17,7 @@ def reproduce_bug():
             wait_until(lambda: network.get_account(former_member)["bond_minor"] == "0", 60, 0.5), "the bond returns"
         )
         if "--running" in sys.argv:
-            return check_running_node(former_member.nodes[0])
+            return check_running_node(network, former_member.nodes[0])
         former_member.stop()
         network[0].require_payment("later", "m1", 12_345)
         expected_balance = str(DEPOSIT + 12_345)
@@ -43,11 +43,11 @@ def reproduce_bug():
             return f"an evicted firm cannot read its own wallet: {result.stdout}"
 
 
-def check_running_node(node):
+def check_running_node(network, node):
     def is_excluded():
-        status = node.get_status()
+        ledger_height, status = network.get_accounts()["height"], node.get_status()
         connected_count = (status.get("member_status") or {}).get("connected_member_count")
-        return "has left the network" in str(status.get("settlement_stall")) and connected_count == 0
+        return connected_count == 0 and status["node"]["ledger_height"] + 40 < ledger_height
 
     if not wait_until(is_excluded, 90):
         return f"the node of an evicted firm without a bond still gets blocks or batches: {node.get_status()}"

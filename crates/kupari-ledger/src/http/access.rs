@@ -120,23 +120,16 @@ pub(super) async fn identify_sender(
     run_request(access.authorize_request(&request).unwrap_or(Reader(None)), request, next).await
 }
 
-/// The middleware after [`require_reader`]. It makes a former member a [`RestrictedReader`], except while its nodes
-/// fetch its last statement.
+/// The middleware after [`require_reader`]. It makes a former member a [`RestrictedReader`].
 pub(super) async fn restrict_former_member(
     State(shared): State<Arc<Shared>>,
     Extension(Reader(member)): Extension<Reader>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let publication = shared.get_publication();
-    let is_node_call = ["/v1/updates", "/v1/settlements"].contains(&request.uri().path());
-    if let Some(&last_height) = member.and_then(|member| publication.former_members.get(&member))
-        && !(is_node_call && publication.view.height <= last_height)
-        && !shared.membership.get().config.genesis().is_devnet()
-    {
+    if member.is_some_and(|member| shared.former_members.find_access(member).is_some()) {
         request.extensions_mut().insert(RestrictedReader(member));
     }
-    drop(publication);
     next.run(request).await
 }
 

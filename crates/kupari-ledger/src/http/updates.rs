@@ -10,19 +10,22 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use kupari_types::encoding::decode;
+use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{BLOCK_DIGEST_HEADER, MAX_WAIT_MS};
-use kupari_types::ledger::{LedgerSigned, LedgerView, Lineage, UpdateQuery};
-use kupari_types::{HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership};
+use kupari_types::ledger::{BlockId, LedgerSigned, LedgerView, Lineage, SignedView, UpdateQuery};
+use kupari_types::{
+    AccountId, HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership,
+};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::access::Reader;
+use super::access::{Reader, RestrictedReader};
 use super::problem::ApiError;
 use super::upload::Upload;
 use super::{BINARY, ServerState, parse_header};
 use crate::clock::Reading;
-use crate::producer::EncodedUpdate;
+use crate::former_members::{Access, LastBlock};
+use crate::producer::{EncodedUpdate, Shared};
 
 /// Above the size of a view of the largest committee and 200,000 light accounts.
 pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
@@ -35,10 +38,14 @@ const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_
 pub(super) async fn get_update(
     State(server): ServerState,
     Extension(reader): Extension<Reader>,
+    Extension(RestrictedReader(restricted)): Extension<RestrictedReader>,
     Extension(eviction): Extension<CancellationToken>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
+    if restricted.is_some_and(AccountId::is_light) {
+        return Err(ApiError::RestrictedReader);
+    }
     let shared = &server.shared;
     let query = read_query(
         shared.membership.get().registry.account_count(),
@@ -74,12 +81,29 @@ pub(super) async fn get_update(
         shared.lock_evidence().add_confirmer(member);
     }
     let mut publications = shared.publication.subscribe();
-    let next = publications.wait_for(|latest| latest.view.height > query.after.height);
+    let find_last_block = || match shared.former_members.find_access(member) {
+        Some(Access::Ended { block, .. }) => Some(block),
+        _ => None,
+    };
+    let after_height = query.after.height;
+    let next = publications.wait_for(|latest| {
+        find_last_block().map_or(latest.view.height, |block| block.height) > after_height
+    });
     let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS));
     if !wait.is_zero() && timeout(wait, next).await.is_err() {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let parts = match shared.get_publication().encode_update(shared, &query) {
+    // A last block is stored before any later one is published.
+    let publication = shared.get_publication();
+    let update = match find_last_block() {
+        None => publication.encode_update(shared, &query),
+        Some(block) => {
+            let read_update =
+                move |shared: &Shared| encode_last_update(shared, member, block, &query);
+            server.run_blocking(&server.file_threads, read_update).await?
+        }
+    };
+    let parts = match update {
         EncodedUpdate::Parts([view, heads]) => {
             [view, server.head_memory.lease_bytes(member, heads, &eviction)?]
         }
@@ -90,6 +114,20 @@ pub(super) async fn get_update(
         false => parts.concat().into(),
     };
     Ok(([(CONTENT_TYPE, BINARY)], body).into_response())
+}
+
+/// Answers `query` of the former `member` with its last `block`. Blocks.
+fn encode_last_update(
+    shared: &Shared,
+    member: AccountId,
+    block: BlockId,
+    query: &UpdateQuery,
+) -> Result<EncodedUpdate, ApiError> {
+    let stored = shared.former_members.read_file(member).ok().and_then(|(_, stored)| stored);
+    let LastBlock { view, accepted, sealed_rows } =
+        stored.ok_or(ApiError::UnreadableBlock(block.height))?;
+    let heads = shared.encode_heads(query, block, &accepted, &sealed_rows);
+    Ok(EncodedUpdate::Parts([encode(&SignedView::Whole(view.into())).into(), heads]))
 }
 
 pub(super) async fn confirm_view(

@@ -159,8 +159,12 @@ impl LockRecovery {
         }
         let report_count = step.membership.committee.count_members(&self.reporters);
         let has_quorum = report_count >= step.membership.committee.quorum_size();
-        // No quorum of a dissolved network will return.
-        if !has_quorum && !step.state().ledger().is_final() {
+        // No quorum of a dissolved network will return, and none answers a former member.
+        let view = step.state().ledger();
+        if !has_quorum
+            && !view.is_final()
+            && !view.list_former_members(&step.membership).contains(step.member)
+        {
             return false;
         }
         let grace_ms = if has_quorum { GRACE_MS } else { QUERY_TIMEOUT_MS };

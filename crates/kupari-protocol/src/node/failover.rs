@@ -217,11 +217,16 @@ impl<H: HistoryStore> Node<H> {
         self.replica.set_connecting(self.uplink.is_connecting());
     }
 
-    /// Stands in for the witnesses of a dissolved network, which will not return. No chain can advance, and both
+    /// Stands in for the witnesses of a dissolved network or a former member, which will not return. Its chain cannot advance, and both
     /// nodes take part, so the better log wins as in any recovery of both.
     fn confirm_final_request(&mut self) {
         let is_final = || {
-            self.get_latest_ledger_view().is_final() || self.get_watched_state().ledger().is_final()
+            [self.get_latest_ledger_view(), self.get_watched_state().ledger()].into_iter().any(
+                |view| {
+                    view.is_final()
+                        || view.list_former_members(&self.membership).contains(self.options.member)
+                },
+            )
         };
         if let Some(request) = self.replica.get_witness_request()
             && self.list_siblings().iter().all(|it| self.linked_siblings.contains(it))
