@@ -56,6 +56,7 @@ impl Replica {
         assert!(self.can_install(&install), "install requires can_install to be true");
         self.update_clocks(now);
         self.follower.matched_index = install.get_last_index();
+        self.update_exclusion_agreement();
         self.follower.mismatch = None;
         self.follower.is_ack_due = true;
         let write =
@@ -138,8 +139,13 @@ impl Replica {
             follower.is_ack_due = true;
         }
         self.log.commit(append.committed_index.min(follower.matched_index));
+        self.update_exclusion_agreement();
+    }
+
+    /// Relies on the leader's exclusion once this log has the entries from before it.
+    fn update_exclusion_agreement(&mut self) {
         if let Some(exclusion) = &mut self.exclusion {
-            exclusion.is_agreed = follower.matched_index >= exclusion.index;
+            exclusion.is_agreed = self.follower.matched_index >= exclusion.index;
         }
     }
 

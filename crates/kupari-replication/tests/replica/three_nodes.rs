@@ -337,3 +337,20 @@ fn node_proves_to_be_in_sync_only_with_a_new_message_and_a_current_disk() {
         assert!(!take_two_proofs(&mut cluster));
     }
 }
+
+#[test]
+fn node_relies_on_the_exclusion_as_soon_as_a_snapshot_makes_it_a_voter() {
+    let mut cluster = Cluster::start(3);
+    (0..6).for_each(|_| _ = cluster.commit(0, LARGE_ENTRY_BYTES));
+    cluster.crash(1);
+    cluster.close_links(1);
+    cluster.report_stopped(1);
+    cluster.run_for(1_000);
+    cluster.restart_with_disk(2, StoredLog::default());
+    cluster.wait_until(2_000, |cluster| cluster.install_count > 0);
+    // No heartbeat follows the snapshot.
+    cluster.crash(0);
+    cluster.wait_until(100, |cluster| cluster.get_replica(2).get_status().is_voter);
+    cluster.restart(0);
+    cluster.wait_until(5_000, |cluster| cluster.find_ready_leader().is_some());
+}
