@@ -470,6 +470,33 @@ fn admitted_member_that_never_starts_does_not_raise_the_quorum() -> Outcome {
 }
 
 #[test]
+fn new_leader_pays_after_a_deposit_and_an_admission_that_precede_its_clock_samples() -> Outcome {
+    let mut config = create_config(4, 0);
+    config.members[PAYER.index()].node_count = 1;
+    let mut simulation = start_network(config)?;
+    let (motion, host) = (simulation.confirm_application("new")?, simulation.get_hosts(PAYER)[0]);
+    simulation.crash_member(PAYER);
+    simulation.set_filter(|_, to, _| to != PAYER);
+    simulation.start_member(PAYER)?;
+    while simulation.find_leader(PAYER).is_none() {
+        simulation.run_for(1)?;
+    }
+    // The pause puts both blocks into one step.
+    simulation.set_paused(host, true);
+    simulation.submit_as_member(PAYER, Transaction::Deposit { id: Digest([1; 32]), amount: 5 });
+    simulation.run_for(100)?;
+    simulation.publish_block()?;
+    simulation.run_for(100)?;
+    simulation.pass_motion(motion)?;
+    simulation.publish_block()?;
+    simulation.run_for(100)?;
+    simulation.set_paused(host, false);
+    simulation.run_for(100)?;
+    simulation.network.filter = None;
+    simulation.pay_and_wait(PAYER, PAYEE).map(drop)
+}
+
+#[test]
 fn member_that_has_missed_an_admission_and_the_roster_bans_nobody() -> Outcome {
     let (mut simulation, late_member) = (start_network(create_config(7, 0))?, AccountId(6));
     simulation.ledger.disconnected_hosts.extend(simulation.get_hosts(late_member));
