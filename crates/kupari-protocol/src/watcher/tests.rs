@@ -313,14 +313,16 @@ fn list_stored_payers(fixture: &Fixture, earlier: &Arc<LedgerView>) -> Vec<Accou
 }
 
 /// Returns a fixture whose ledger has accepted a head of each of three members, and has started a seal of `PAYER`.
-fn create_sealing_fixture() -> Fixture {
+fn create_sealing_fixture(is_version_9_active: bool) -> Fixture {
     let mut fixture = Fixture::with_all_nodes(4);
     for payer in [0, 1, 2].map(AccountId) {
         fixture.network.pay(&mut fixture.state.cut, payer, &[(AccountId(3), 1)]);
     }
-    (0..4).for_each(|id| fixture.submit_transaction(AccountId(id), Transaction::SupportVersion(9)));
+    for id in (0..4).filter(|_| is_version_9_active) {
+        fixture.submit_transaction(AccountId(id), Transaction::SupportVersion(9));
+    }
     fixture.run_blocks(INTERVAL_BLOCKS + 1);
-    while !fixture.ledger.view().governance.upgrade.is_version_9_active() {
+    while is_version_9_active && !fixture.ledger.view().governance.upgrade.is_version_9_active() {
         fixture.run_blocks(1);
     }
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
@@ -330,7 +332,16 @@ fn create_sealing_fixture() -> Fixture {
 
 #[test]
 fn seal_with_a_quorum_needs_only_the_heads_that_are_ahead_of_the_cut() {
-    let mut fixture = create_sealing_fixture();
+    assert_seal_needs_only_later_heads(create_sealing_fixture(true));
+}
+
+#[test]
+#[should_panic(expected = "stores heads that its cut has")]
+fn seal_in_version_8_needs_only_the_heads_that_are_ahead_of_the_cut() {
+    assert_seal_needs_only_later_heads(create_sealing_fixture(false));
+}
+
+fn assert_seal_needs_only_later_heads(mut fixture: Fixture) {
     let earlier = fixture.ledger.view().clone();
     let mut hidden_cut = fixture.state.cut.clone();
     fixture.network.pay(&mut hidden_cut, AccountId(2), &[(PAYER, 1)]);
@@ -342,12 +353,13 @@ fn seal_with_a_quorum_needs_only_the_heads_that_are_ahead_of_the_cut() {
     }
     fixture.run_blocks(1);
     assert_eq!(fixture.ledger.view().count_ended_seals(), 1);
-    assert_eq!(list_stored_payers(&fixture, &earlier), [PAYER, AccountId(2)]);
+    let stored_payers = list_stored_payers(&fixture, &earlier);
+    assert_eq!(stored_payers, [PAYER, AccountId(2)], "the node stores heads that its cut has");
 }
 
 #[test]
 fn seal_that_may_have_timed_out_needs_every_head() {
-    let mut fixture = create_sealing_fixture();
+    let mut fixture = create_sealing_fixture(true);
     let mut earlier = fixture.ledger.view().clone();
     while fixture.ledger.view().count_ended_seals() == 0 {
         earlier = fixture.ledger.view().clone();

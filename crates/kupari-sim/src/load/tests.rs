@@ -1,6 +1,8 @@
 mod collectors;
 mod disruptions;
+
 mod membership;
+mod saturation;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
