@@ -58,7 +58,7 @@ fn spam_from_99_members_delays_a_checkpoint_13_blocks_and_a_proof_none() {
         assert_eq!(rejected.count(), 8);
         statuses.iter().any(|status| status.id == id)
     });
-    assert_eq!(block_count, Some(Limits::new(300).get_inclusion_bound(99)));
+    assert_eq!((block_count, Limits::new(300).get_inclusion_bound(99)), (Some(13), 13));
     // Every spammer has had a turn, so a member that has not goes first.
     fixture.assert_applied(AccountId(200), fixture.create_checkpoint(&cut));
 }

@@ -108,6 +108,14 @@ pub(crate) fn has_uncommitted_failure(step: &Step, committed: &MemberState, id: 
                 && !step.state().is_failure_deferred(&payment.request))
 }
 
+impl MemberState {
+    /// Returns whether the payment `id` is still queued, although its failure is decided.
+    pub fn has_decided_failure(&self, id: &str) -> bool {
+        matches!(self.outbox().find(id), Some((_, Stage::Queued(queue_index)))
+            if self.decided_failures().contains_key(&queue_index))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

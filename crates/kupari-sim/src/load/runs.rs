@@ -262,6 +262,8 @@ fn check_recovery_with_window(
         Backlog,
         "the queues of {backlogged_members:?} do not drain"
     );
+    let failed_count = simulation.failed_submission_count;
+    require!(failed_count == 0, Backlog, "{failed_count} submissions failed and were repeated");
     let mut report = Report::default();
     report.add_count("payment received", overall.payment_count as u64);
     Ok(report)

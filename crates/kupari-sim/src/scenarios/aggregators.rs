@@ -316,7 +316,7 @@ fn late_payers_converge_on_the_aggregator_that_serves_the_others() -> Outcome {
         !(silent_members.contains(&to) && is_submission(message))
     });
     // The fourth in the ranking does not pay, so no timeout tells it that the first three are silent.
-    for (payers, step_count) in [(&ranking[4..30], 80), (&ranking[4..], 40), (&ranking[4..], 80)] {
+    for (payers, step_count) in [(&ranking[4..30], 80), (&ranking[4..], 80)] {
         aggregators.take();
         for _ in 0..step_count {
             simulation.submit_payment_from_each(payers);

@@ -89,7 +89,17 @@ async fn stream_delivers_new_events_and_resumes_on_another_node() {
 
 #[tokio::test]
 async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disks() {
+    check_bookings_across_a_loss_of_all_disks(Cluster::start(4).await, "payment.saved").await;
+}
+
+/// The ledger keeps no ids, so without copies the withdrawals return as one range.
+#[tokio::test]
+async fn consumer_books_each_amount_once_if_withdrawals_return_as_a_range() {
     let cluster = Cluster::start_without_receipt_backup(&create_options(4)).await;
+    check_bookings_across_a_loss_of_all_disks(cluster, "payment.unrecovered_range").await;
+}
+
+async fn check_bookings_across_a_loss_of_all_disks(cluster: Cluster, withdrawal_event_type: &str) {
     let (client, mut consumer) = (cluster.create_client(0), FeedConsumer::default());
     let (mut balance_change, mut needs_resubmission) = (0, false);
     let mut read_until = async |event_type: &str| {
@@ -103,7 +113,6 @@ async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disk
         wait_until(event_type, poll_events).await;
         (balance_change, std::mem::take(&mut needs_resubmission))
     };
-    // The ledger keeps no ids, and there are no copies, so these withdrawals return as one range.
     for (id, payer, payee, amount) in [("a", 0, LEDGER, 1), ("b", 0, LEDGER, 20), ("c", 2, 0, 300)]
     {
         cluster.pay(id, payer, payee, amount).await;
@@ -117,7 +126,7 @@ async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disk
 
     cluster.wipe(&nodes).unwrap();
     cluster.restart_and_wait(&nodes).await;
-    assert_eq!(read_until("payment.unrecovered_range").await, (279, true));
+    assert_eq!(read_until(withdrawal_event_type).await, (279, true));
     cluster.pay("d", 3, 0, 4_000).await;
     // The repeated event of the earlier payment may come first.
     let mut result = read_until("payment.received").await;
