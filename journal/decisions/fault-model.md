@@ -10,7 +10,6 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | A whole member is reverted to a snapshot, and endorses a second spend | The member's state is identical to one that it really had, so it cannot tell a revert from a restart. Treating every cold start as a rollback would deadlock the network once n - q + 1 members restart together, because an abstention ends only with a certificate. A quorum of 201 would tolerate two such members beside 99 dishonest ones, but would stop payments when one of three equal sites fails, and gains nothing at n = 3f + 1. It moves the threshold and removes no failure. |
 | A seal omits a saved payment whose endorsers are absent for the closing window | One member must be able to close alone, or a third of the members could freeze every deposit. The ledger cannot tell absent members that hold a certificate from absent members that hold none. |
 | Every endorser loses its disks, or more than f members lose a pair's register | No copy of the fact remains. |
-| A member that loses every disk forgets `listed_invoices` | The list is metadata, which by definition never leaves the member, and it holds only what exceeds the texts that the payee stores. No copy remains. Refusing such a transaction would avoid the loss only by refusing valid files. |
 | An unquoted delimiter in a CSV text changes the amount | `Invoices 998,1000,1250` is also a valid row with the amount 1000. Equal bytes cannot give two results, so a parser can only refuse the valid file too. A control total adds the missing information. |
 | A row with only an id is paid again under a rewritten id of the same format | `01/02/2027` and `02/01/2027`, or two 18-digit numbers that end in `345` and `000`, are also the ids of two legitimate payments of one fee. The rows and the history are equal in both cases, so a rule can only stop both. The 35-day window does that for equal memos, at the price of an override for weekly fees. Without that limit, or within a file, every recurring fee would stop. |
 | A proxy that decodes paths turns the cancellation of `a/` into that of `a` | The node receives equal bytes for both, so it could refuse the first only by refusing every cancellation of `a`. New ids cannot have that form. A client knows the id that it meant, so `kupari cancel` compares it with the result of a lookup first. |
@@ -22,4 +21,3 @@ A failure belongs in [the fault model](../../docs/fault-model.md) only with an a
 | Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |
 | Reboots during a ledger outage stop payments | After a reboot only the wall clock could bound the age of the ledger's view, and a wrong wall clock must not let released funds be spent. |
 | Two receipts for one payment in the sorted layout | A verifier sees the batch's earlier chunks and other leaves only as hashes. So each of the two receipts could be from an honest batch, whose receipts must stay valid. The ledger must execute such a batch above an old-format head, because it cannot tell it from one that was certified before the upgrade. The first header of format 3 ends this for a payer, and every seal has that format. |
-| Wrong sequence numbers in the range of an old-format batch | An omitted receipt looks like an honest payer that stops, and nothing that the payer signed shows the payee's total before a batch. Dropping the later receipts would lose the details of an honest payer that stops. |

@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --overflow
-# open: --overflow --lost-disk
+# fixed: --overflow --lost-disk
 """A pain.001 transaction that names several invoices gets no duplicate check, so `--yes` pays them twice.
 
 Each case sends a file, and then one that has the same invoice under a new EndToEndId.

@@ -1,11 +1,13 @@
-# open:
+# fixed:
+# fixed: --other-amount
 """After a rollback, one id is permanently `saved` in NFC and `refused` in NFD.
 
 The member pays an id in NFC, and loses its disks. The payee is down when it restarts.
 The client repeats the payment with the id in NFD, which docs/api.md treats as the same id.
-Then the payee returns. `--control` repeats it in NFC.
+Then the payee returns. `--control` repeats it in NFC. With `--other-amount`, the repeat is no retry, and is refused.
 """
 
+import sys
 import time
 import unicodedata
 import urllib.parse
@@ -30,6 +32,8 @@ def reproduce_bug(is_control):
         for payer_node in cluster.members[0]:
             payer_node.start()
         repeat = rows[0] | {"id": SPELLINGS[not is_control]}
+        if "--other-amount" in sys.argv:
+            repeat["amount_minor"] = "400"
         response = wait_until(
             lambda: it if (it := node.call_api("POST", "/v1/payments", repeat)).status not in (0, 503) else None, 30
         )
@@ -44,8 +48,10 @@ def reproduce_bug(is_control):
         )
         time.sleep(2)
         views = [node.call_api("GET", "/v1/payments/" + urllib.parse.quote(it)).body for it in SPELLINGS]
-        statuses = [(it["status"], it.get("refusal_reason")) for it in views]
-        print("NFC and NFD:", statuses, "another repeat:", node.call_api("POST", "/v1/payments", repeat).body["status"])
+        statuses = [(it["status"] in ("saved", "settled"), it.get("refusal_reason")) for it in views]
+        print("NFC and NFD:", statuses, "another repeat:", node.call_api("POST", "/v1/payments", repeat).status)
+        if "--other-amount" not in sys.argv and any(it["type"] == "payment.refused" for it in node.read_feed() or []):
+            return "the feed reports the unchanged retry of a paid id as refused"
         if statuses[0] != statuses[1]:
             return f"the two spellings of one id have the statuses {statuses}"
 

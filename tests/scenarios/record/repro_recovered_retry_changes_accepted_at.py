@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A payment keeps its `accepted_at`. After a loss of all disks, that of a retry changes when the payee returns the receipt.
 
 The payer loses its disk while the payee, which has the only copy of the id, is down. The client retries, and the payee returns.

@@ -11,7 +11,7 @@ use kupari_types::{REMITTANCE_TEXTS, Remittance};
 /// The index of the invoice in [`REMITTANCE_TEXTS`].
 const INVOICE_INDEX: usize = 2;
 /// The metadata key whose value is the result of [`encode_invoice_list`].
-pub const INVOICE_LIST_KEY: &str = "listed_invoices";
+pub use kupari_protocol::history::INVOICE_LIST_KEY;
 /// The words that introduce an invoice number.
 pub const INVOICE_LABELS: [&str; 9] =
     ["invoice", "inv", "rechnung", "facture", "factura", "fattura", "factuur", "faktura", "lasku"];

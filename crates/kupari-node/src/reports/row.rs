@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use kupari_client::api::{self as json, Direction};
 use kupari_protocol::api::{
-    Failure, HoldReason, PaymentStatus, PaymentView, SparseOptions, WaitingOn,
+    Failure, HoldReason, PaymentOptions, PaymentStatus, PaymentView, SparseOptions, WaitingOn,
 };
 use kupari_protocol::history::{AcceptedPayment, HistoryBody, HistoryEntry};
 use kupari_types::{AccountId, Header, Receipt, Remittance};
@@ -31,6 +31,8 @@ pub struct Row<'a> {
     pub time_ms: u64,
     /// When the member accepted an outgoing payment, or else `time_ms`.
     pub accepted_at_ms: u64,
+    /// What is known of the metadata if the options are not.
+    pub recovered_metadata: BTreeMap<String, String>,
 }
 
 impl Row<'_> {
@@ -41,9 +43,9 @@ impl Row<'_> {
         }
     }
 
-    /// Returns the metadata, which is empty if the options are unknown.
+    /// Returns the known metadata.
     pub fn get_metadata(&self) -> &BTreeMap<String, String> {
-        self.options.as_ref().map_or(const { &BTreeMap::new() }, |options| &options.metadata)
+        self.options.as_ref().map_or(&self.recovered_metadata, |options| &options.metadata)
     }
 
     /// Returns whether the payment has moved funds, or still may.
@@ -88,6 +90,7 @@ impl From<PaymentView> for Row<'static> {
             status: view.status,
             time_ms: view.accepted_at_ms,
             accepted_at_ms: view.accepted_at_ms,
+            recovered_metadata: BTreeMap::new(),
         }
     }
 }
@@ -99,7 +102,9 @@ impl From<Row<'_>> for PaymentView {
             remittance: row.remittance.map(Cow::into_owned).unwrap_or_default(),
             payee: row.counterparty,
             amount: row.amount,
-            options: row.options.unwrap_or_default(),
+            options: row.options.unwrap_or_else(|| {
+                PaymentOptions { metadata: row.recovered_metadata, ..Default::default() }.into()
+            }),
             accepted_at_ms: row.time_ms,
             status: row.status,
         }
@@ -140,6 +145,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
         status,
         time_ms,
         accepted_at_ms: payment.accepted_at_ms,
+        recovered_metadata: BTreeMap::new(),
     };
     let convert_receipt = |receipt: &'a Receipt, direction, counterparty| {
         receipt.iter_transfers().map(move |transfer| {
@@ -151,7 +157,8 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
                 options: None,
                 status: PaymentStatus::Saved { sequence: transfer.sequence },
                 time_ms,
-                accepted_at_ms: time_ms,
+                accepted_at_ms: entry.get_recovered_acceptance_ms(transfer.sequence),
+                recovered_metadata: entry.get_recovered_metadata(transfer.sequence),
             };
             (Some(&receipt.certified.header), row)
         })
@@ -169,7 +176,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
         HistoryBody::Failed(payment, failure) => {
             vec![(None, convert_payment(payment, PaymentStatus::Failed(*failure)))]
         }
-        HistoryBody::Recovered(receipt) => {
+        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _) => {
             convert_receipt(receipt, Direction::Outgoing, receipt.payee).collect()
         }
         _ => (entry.get_receipts().iter())

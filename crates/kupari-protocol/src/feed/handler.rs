@@ -7,7 +7,6 @@ use super::message::FeedMessage;
 use crate::chain::pacemaker::Pacemaker;
 use crate::feed::incoming::limit_fetch_delay_ms;
 use crate::feed::page_check::VerifiedPage;
-use crate::feed::receipt_backup::append_segment;
 use crate::message::{AncestorQuery, ReceiptPage, ReceiptQuery};
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -66,7 +65,9 @@ impl Feed {
                 self.queue_copier.handle_refusal(from, nonce);
                 self.receipt_replicator.handle_copies_refusal(step, from, nonce)
             }
-            FeedMessage::AppendSegment(segment) => append_segment(step, pacemaker, from, segment),
+            FeedMessage::AppendSegment(segment) => {
+                self.copy_store.append_segment(step, pacemaker, from, segment)
+            }
             FeedMessage::SegmentAck(end_sequence) => {
                 self.segment_sender.handle_ack(step, from, end_sequence)
             }

@@ -235,17 +235,10 @@ impl Inbox {
         let (end_sequence, total) =
             gap.map_or((end_sequence, total), |gap| (gap.next_sequence, gap.total));
         if total > coverage.total {
-            // A payer whose pages passed the end has left out a receipt, which may be an earlier one.
-            let is_in_order = coverage.next_sequence < end_sequence
-                && backfill.get_approach_ms(payer, end_sequence - 1).is_some();
-            let unaccounted_sequence = coverage.get_first_unaccounted_sequence();
+            // A receipt of format 1 or 2 does not show that the payer has left out no earlier one.
             let range = MissingRange {
                 counterparty: payer,
-                first_sequence: if is_in_order {
-                    coverage.next_sequence.max(1)
-                } else {
-                    unaccounted_sequence
-                },
+                first_sequence: coverage.get_first_unaccounted_sequence(),
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };

@@ -11,9 +11,9 @@ use crate::feed::receipt_backup::append_backup;
 use crate::feed::state::imports::get_import_key;
 use crate::feed::state::receipt_copies::{CopyQuota, QueueCopyState};
 use crate::formats::define_tagged_enum;
-use crate::history::{HistoryBody, ReceiptCopy};
+use crate::history::{HistoryBody, ReceiptCopy, RecoveredFields};
 use crate::message::Direction;
-use crate::state::{HistorySink, MemberState, UsedTotals};
+use crate::state::{HistorySink, MemberState, QueueIndex, UsedTotals};
 
 define_tagged_enum! {
     /// One change to the [`FeedState`](super::state::FeedState).
@@ -67,8 +67,11 @@ define_tagged_enum! {
         SetQueueCopyState(QueueCopyState) = 142,
         /// Sets what is left of the quota for the copies that the member sends.
         SetCopyQuota(CopyQuota) = 135,
-        /// Adds a segment of the saved batches of `copy.payee` to the history, and sets what is left of its quota.
-        AppendSegment { copy: ReceiptCopy, quota: CopyQuota } = 133,
+        /// Adds a segment of the saved batches of `payer` to the history, and sets what is left of its quota.
+        AppendSegment { payer: AccountId, copies: Vec<ReceiptCopy>, quota: CopyQuota } = 133,
+        /// A `Deliver` of own payments with further `fields`. They also replace the queued retries at
+        /// `retry_indexes`, whose ids have another spelling.
+        Recover { receipt: Receipt, fields: Vec<RecoveredFields>, retry_indexes: Vec<QueueIndex> } = 132,
     }
 }
 
@@ -96,7 +99,7 @@ impl MemberState {
             FeedRecord::Deliver(receipt) if receipt.payee == self.member => {
                 self.deliver_incoming(receipt, history);
             }
-            FeedRecord::Deliver(receipt) => self.recover_outgoing(receipt, history),
+            FeedRecord::Deliver(receipt) => self.recover_outgoing(receipt, &[], history),
             FeedRecord::DeliverFromHead { payer, payments, remittances } => {
                 let head = self.chain.cut.get_head(*payer).expect("the record names a head");
                 let (payments, remittances) = (payments.clone(), remittances.clone());
@@ -152,7 +155,15 @@ impl MemberState {
             FeedRecord::StoreReceiptCopies { payer, copies, quota } => {
                 self.store_receipt_copies(*payer, copies, *quota, history)
             }
-            FeedRecord::AppendSegment { copy, quota } => self.append_segment(copy, *quota, history),
+            FeedRecord::AppendSegment { payer, copies, quota } => {
+                self.append_segment(*payer, copies, *quota, history)
+            }
+            FeedRecord::Recover { receipt, fields, retry_indexes } => {
+                retry_indexes
+                    .iter()
+                    .for_each(|&queue_index| _ = self.remove_queued_payment(queue_index));
+                self.recover_outgoing(receipt, fields, history)
+            }
             &FeedRecord::SetCopyQuota(quota) => self.feed.receipt_copies.own_quota = quota,
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
             &FeedRecord::SetQueueCopyState(state) => self.feed.receipt_copies.queue = state,

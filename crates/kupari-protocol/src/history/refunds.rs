@@ -44,9 +44,10 @@ fn list_refunds(entry: &HistoryEntry) -> Vec<Refund<'_>> {
                 })
                 .collect()
         }
-        HistoryBody::Recovered(receipt) => (receipt.iter_transfers())
-            .filter_map(|it| create_refund(receipt.payee, it.sequence, it.amount, it.remittance?))
-            .collect(),
+        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _) => (receipt
+            .iter_transfers())
+        .filter_map(|it| create_refund(receipt.payee, it.sequence, it.amount, it.remittance?))
+        .collect(),
         _ => Vec::new(),
     }
 }

@@ -143,7 +143,7 @@ pub(crate) fn iter_summands(entry: &HistoryEntry) -> Box<dyn Iterator<Item = Sum
             create_summand(Outgoing, payment.request.payee, payment.request.amount)
         })),
         // An `Unrecovered` entry reports the payments without a remittance.
-        HistoryBody::Recovered(receipt) => Box::new(
+        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _) => Box::new(
             (receipt.iter_transfers().filter(|transfer| transfer.remittance.is_some()))
                 .map(move |transfer| create_summand(Outgoing, receipt.payee, transfer.amount)),
         ),

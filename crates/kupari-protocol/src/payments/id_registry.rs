@@ -16,7 +16,7 @@ use hashbrown::hash_map::EntryRef;
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::text::{find_other_normal_form, may_have_equivalent, normalize_text};
 
-use crate::history::query::find_id_spelling;
+use crate::history::query::{find_id_spelling, find_recovered_spelling};
 use crate::history::{HistoryEntry, HistoryStore, IdState};
 use crate::state::Outbox;
 
@@ -58,7 +58,14 @@ impl IdRegistry {
         }
         // Version 0.1.0 may have accepted several spellings, each of which keeps its own payment.
         let mut state = self.find_state(history, id)?;
-        if state == IdState::Used || !may_have_equivalent(id) {
+        if !may_have_equivalent(id) {
+            return Ok(state);
+        } else if state == IdState::Used {
+            if !self.unindexed.contains_key(id.as_str())
+                && let Some(paid_id) = find_recovered_spelling(history, id)?
+            {
+                *id = paid_id;
+            }
             return Ok(state);
         }
         let normalized_id = normalize_text(id).into_owned();
@@ -97,9 +104,10 @@ impl IdRegistry {
         self.insert_id(id, IdState::Used);
     }
 
-    /// Takes the id of a queued payment that the leader has removed without a history entry.
+    /// Takes the id of a queued payment that the leader removes without a history entry.
     pub fn note_dropped(&mut self, id: &str) {
         self.unindexed.remove(id);
+        self.spellings.remove(&*normalize_text(id));
     }
 
     /// Takes an entry that the history gets once its record is committed.

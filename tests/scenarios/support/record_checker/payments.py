@@ -92,8 +92,6 @@ def check_transition(checker, payment, earlier, later):
         for name in ("sequence", "statement", "settled_at")
     ):
         checker.add_violation("sequence or statement changes", *detail)
-    elif old_view.get("waiting_on") == "recovery" and after in PAID and "created_by" not in new_view:
-        pass  # The payee's receipt has replaced the retry. See the open case record/recovered_retry_changes_accepted_at.
     elif (
         None not in (old_view.get("accepted_at"), new_view.get("accepted_at"))
         and old_view["accepted_at"] != new_view["accepted_at"]

@@ -100,6 +100,7 @@ impl Fixture {
             status,
             time_ms: self.time_ms,
             accepted_at_ms: self.time_ms,
+            recovered_metadata: Default::default(),
         }
     }
 

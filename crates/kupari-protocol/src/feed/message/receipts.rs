@@ -56,6 +56,8 @@ pub struct EncryptedSegment {
     pub next_sequence: u64,
     /// The batches.
     pub ciphertext: Bytes,
+    /// The invoice lists in their metadata, if they have any.
+    pub invoice_lists: Option<Bytes>,
 }
 
 #[cfg(test)]

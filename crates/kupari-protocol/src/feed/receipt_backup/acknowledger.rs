@@ -2,7 +2,7 @@
 
 use kupari_types::{AccountId, MemberSet};
 
-use crate::history::{HistoryBody, HistoryEntry};
+use crate::history::HistoryEntry;
 use crate::message::Direction::Incoming;
 use crate::message::FeedMessage;
 use crate::state::MemberState;
@@ -17,7 +17,7 @@ pub(crate) struct ReceiptAcknowledger {
 impl ReceiptAcknowledger {
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
-        if !matches!(entry.body, HistoryBody::Recovered(_)) {
+        if !entry.is_recovered() {
             let payers = entry.get_receipts().iter().map(|receipt| receipt.payer());
             payers
                 .filter(|payer| !payer.is_light())

@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kupari_types::{AccountId, MAX_MEMBER_COUNT};
 
 use super::cipher::decrypt_item;
+use super::copy_store::iter_segment_holders;
+use super::invoice_lists::{INVOICE_LIST_PAYEE, RecoveredInvoiceLists};
 use super::item_queue::{ItemQueue, ReturnedItem};
 use super::segment::{SEGMENT_BYTES, Segment};
 use super::{BackupBody, BackupItem};
@@ -42,6 +44,7 @@ pub(super) struct CopyFetcher {
     /// The payees whose scans have started.
     payees: BTreeSet<AccountId>,
     holders: BTreeMap<AccountId, Holder>,
+    pub invoice_lists: RecoveredInvoiceLists,
 }
 
 fn get_covered_sequence(step: &Step, payee: AccountId) -> u64 {
@@ -53,8 +56,10 @@ impl CopyFetcher {
     pub fn advance(&mut self, step: &mut Step, payees: &[AccountId], queue: &ItemQueue) {
         let segment_sequence = payees.iter().map(|&payee| get_covered_sequence(step, payee)).min();
         // Until the recovery ends, the cut may lack a batch, and no receipt is recorded.
-        let segment_payee = step.state().recovery().is_none().then_some(step.member);
-        for payee in payees.iter().copied().chain(segment_payee) {
+        let segment_payee = (step.state().recovery().is_none()
+            && !self.is_awaiting_invoice_lists(step))
+        .then_some(step.member);
+        for payee in payees.iter().copied().chain([INVOICE_LIST_PAYEE]).chain(segment_payee) {
             if !self.payees.insert(payee) {
                 continue;
             }
@@ -71,7 +76,7 @@ impl CopyFetcher {
                 && !step.is_backlogged();
             let mut query = Vec::new();
             for (&payee, scan) in &mut holder.scans {
-                let from_sequence = match payee == step.member {
+                let from_sequence = match payee == step.member || payee == INVOICE_LIST_PAYEE {
                     true => segment_sequence.map(|it| it.max(scan.next_sequence)),
                     false => {
                         payees.binary_search(&payee).ok().map(|_| get_covered_sequence(step, payee))
@@ -125,6 +130,8 @@ impl CopyFetcher {
                 let next_sequence = expand_segments(step, &copies, from_sequence, &mut items);
                 scan.next_sequence = scan.next_sequence.max(next_sequence);
                 next_sequence > from_sequence
+            } else if payee == INVOICE_LIST_PAYEE {
+                self.invoice_lists.add_copies(step, peer, &copies)
             } else {
                 let valid_items =
                     copies.iter().filter_map(|it| ReturnedItem::decrypt(step, &it.ciphertext));
@@ -135,8 +142,10 @@ impl CopyFetcher {
                 );
                 items.len() > count
             };
-            if has_progress {
-                (scan.due_ms, holder.next_query_ms) = (None, 0);
+            // A replayed copy must not extend the wait for its holder, and the wait for the lists is never extended.
+            if has_progress && scan.next_sequence > from_sequence {
+                scan.due_ms.take_if(|_| payee != INVOICE_LIST_PAYEE);
+                holder.next_query_ms = 0;
             }
         }
         items
@@ -154,6 +163,22 @@ impl CopyFetcher {
             let scans = scan.into_iter().chain(holder.scans.get(&step.member));
             Some((peer, scans.map(|scan| scan.due_ms.unwrap_or(now_ms)).max()?))
         })
+    }
+
+    /// Returns whether a successor may still return invoice lists, which it gets a quarter of `details_timeout_ms` for.
+    /// A disconnected one is awaited only if none has answered.
+    pub fn is_awaiting_invoice_lists(&self, step: &Step) -> bool {
+        let holders = iter_segment_holders(&step.membership, step.member);
+        let holders = Vec::from_iter(holders.take(step.tuning.receipt_backup_count));
+        let find_scan = |peer| self.holders.get(peer)?.scans.get(&INVOICE_LIST_PAYEE);
+        let has_answer = holders.iter().any(|peer| find_scan(peer).is_none());
+        let is_awaited = |peer| {
+            let timeout_ms = step.tuning.details_timeout_ms / 4;
+            find_scan(peer)
+                .is_some_and(|scan| scan.due_ms.is_none_or(|it| step.now_ms() < it + timeout_ms))
+                && (!has_answer || step.peers.is_connected(*peer))
+        };
+        !self.payees.contains(&INVOICE_LIST_PAYEE) || holders.iter().any(is_awaited)
     }
 
     pub fn has_started(&self, step: &Step, payee: AccountId) -> bool {
@@ -192,4 +217,34 @@ fn expand_segments(
         }
     }
     next_sequence
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, Remittance};
+
+    use super::super::cipher::encrypt_item;
+    use super::*;
+
+    #[test]
+    fn replayed_copy_does_not_extend_the_wait_for_its_holder() {
+        let (network, [payer, payee, holder]) =
+            (TestNetwork::new(4, 100), [0, 1, 2].map(AccountId));
+        let (mut step, mut cut) =
+            (Step::from_test_network(&network), Cut::new(&network.membership));
+        step.peers.set_connected(holder, true);
+        network.pay(&mut cut, payer, &[]);
+        let payment = (payee, 1, Remittance::new("id".to_owned(), String::new()));
+        let body =
+            BackupBody::Saved(network.pay_with_receipts(&mut cut, payer, &[payment]).remove(0));
+        let ciphertext = encrypt_item(&mut step, &BackupItem { payee, total_before: 0, body });
+        let copies = vec![ReceiptCopy { payee, next_sequence: 0, ciphertext }];
+        let mut fetcher = CopyFetcher::default();
+        fetcher.advance(&mut step, &[payee], &ItemQueue::default());
+        step.now.monotonic_ms += 1_000;
+        let page = CopyPage { payee, from_sequence: 0, copies };
+        assert_eq!(fetcher.handle_pages(&step, holder, vec![page]).len(), 1);
+        assert!(fetcher.iter_awaited_holders(&step, payee).any(|it| it == (holder, 0)));
+    }
 }

@@ -6,6 +6,7 @@ use std::io;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{AccountId, FairShare, Membership, ShareLimits};
 
+use super::invoice_lists::INVOICE_LIST_PAYEE;
 use super::segment::SEGMENT_BYTES;
 use super::{QUEUE_PAYEE, get_copy_count};
 use crate::chain::pacemaker::Pacemaker;
@@ -101,6 +102,53 @@ impl CopyStore {
         self.pending_acks.push_back((step.state().receipt_copies().store_count, payer, nonce));
     }
 
+    /// Stores `segment` if it continues the copy of the batches of `payer`, and answers with the end of that copy.
+    ///
+    /// A copy only grows, and never beyond the payer's chain. So a thief of its key neither replaces a segment, nor
+    /// keeps the batches after the freeze out. The answer need not be durable: a new leader has new links, on which the payer asks again.
+    pub fn append_segment(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        payer: AccountId,
+        segment: Option<EncryptedSegment>,
+    ) {
+        // Without an answer the payer sends no further segment, which an overloaded link needs.
+        if !step.is_version_9_active() || pacemaker.is_overloaded() {
+            return;
+        }
+        let (state, now_ms) = (step.state(), step.get_timestamp_ms());
+        let (mut end_sequence, mut quota) =
+            state.receipt_copies().segment_ends.get(&payer).copied().unwrap_or_default();
+        if let Some(EncryptedSegment { first_sequence, next_sequence, ciphertext, invoice_lists }) =
+            segment
+            && first_sequence == end_sequence
+            && first_sequence < next_sequence
+            && next_sequence <= state.cut().get_next_sequence(payer)
+            && state.ledger().get_account(payer).status != AccountStatus::Closed
+            && iter_segment_holders(&step.membership, payer).any(|holder| holder == step.member)
+            && quota.has_share(now_ms, 0)
+            && !step.is_backlogged()
+            && self.stored_counts.try_acquire(step.now_ms(), payer, 2)
+        {
+            let parts = [(payer, ciphertext)]
+                .into_iter()
+                .chain(invoice_lists.map(|it| (INVOICE_LIST_PAYEE, it)));
+            let copies = Vec::from_iter(parts.map(|(payee, ciphertext)| ReceiptCopy {
+                payee,
+                next_sequence,
+                ciphertext,
+            }));
+            quota.charge_bytes(now_ms, count_quota_bytes(&copies), step.tuning.receipt_quota_bytes);
+            let record = FeedRecord::AppendSegment { payer, copies, quota };
+            let is_sync_due = pacemaker.get_shared_sync_delay_ms(step.now_ms()) > 0;
+            let delay_ms = if is_sync_due { SEGMENT_SYNC_DELAY_MS } else { 0 };
+            step.record_by(record.into(), step.now_ms() + delay_ms);
+            end_sequence = next_sequence;
+        }
+        step.send(payer, FeedMessage::SegmentAck(end_sequence));
+    }
+
     pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
         let store_count = committed.receipt_copies().store_count;
         while let Some((_, payer, nonce)) = self.pending_acks.pop_front_if(|it| it.0 <= store_count)
@@ -118,44 +166,9 @@ pub(super) fn iter_segment_holders(
     iter_successors(membership, payer).take(SEGMENT_HOLDER_COUNT)
 }
 
-/// Stores `segment` if it continues the copy of the batches of `payer`, and answers with the end of that copy.
-///
-/// A copy only grows, and never beyond the payer's chain. So a thief of its key neither replaces a segment, nor
-/// keeps the batches after the freeze out. The answer need not be durable: a new leader has new links, on which the payer asks again.
-pub(crate) fn append_segment(
-    step: &mut Step,
-    pacemaker: &Pacemaker,
-    payer: AccountId,
-    segment: Option<EncryptedSegment>,
-) {
-    // Without an answer the payer sends no further segment, which an overloaded link needs.
-    if !step.is_version_9_active() || pacemaker.is_overloaded() {
-        return;
-    }
-    let (state, now_ms) = (step.state(), step.get_timestamp_ms());
-    let (mut end_sequence, mut quota) =
-        state.receipt_copies().segment_ends.get(&payer).copied().unwrap_or_default();
-    if let Some(EncryptedSegment { first_sequence, next_sequence, ciphertext }) = segment
-        && first_sequence == end_sequence
-        && first_sequence < next_sequence
-        && next_sequence <= state.cut().get_next_sequence(payer)
-        && state.ledger().get_account(payer).status != AccountStatus::Closed
-        && iter_segment_holders(&step.membership, payer).any(|holder| holder == step.member)
-        && quota.has_share(now_ms, 0)
-        && !step.is_backlogged()
-    {
-        let copy = ReceiptCopy { payee: payer, next_sequence, ciphertext };
-        let byte_count = count_quota_bytes(std::slice::from_ref(&copy));
-        quota.charge_bytes(now_ms, byte_count, step.tuning.receipt_quota_bytes);
-        let record = FeedRecord::AppendSegment { copy, quota };
-        step.record_by(record.into(), step.now_ms() + SEGMENT_SYNC_DELAY_MS);
-        end_sequence = next_sequence;
-    }
-    step.send(payer, FeedMessage::SegmentAck(end_sequence));
-}
-
 /// Answers the `query` of `payer`. Its payees share the answer's size, and each page has a whole copy.
 pub(crate) fn create_copy_pages(
+    working: &MemberState,
     committed: &mut Committed<'_>,
     payer: AccountId,
     query: &[(AccountId, u64)],
@@ -165,9 +178,17 @@ pub(crate) fn create_copy_pages(
     let (mut pages, mut byte_count) = (Vec::new(), 0);
     for &(payee, from_sequence) in query {
         // The payer expands a page of segments to receipts in one step.
-        let (has_copies, page_bytes) = match payee == payer {
-            true => (stored.segment_ends.contains_key(&payer), SEGMENT_BYTES),
-            false => (stored.payer_quotas.contains_key(&payer), page_bytes),
+        let page_bytes = if payee == payer { SEGMENT_BYTES } else { page_bytes };
+        let is_segment_part = payee == payer || payee == INVOICE_LIST_PAYEE;
+        // A page would omit a segment that this member has acknowledged. The payer asks again.
+        if is_segment_part
+            && stored.segment_ends.get(&payer) != working.receipt_copies().segment_ends.get(&payer)
+        {
+            continue;
+        }
+        let has_copies = match is_segment_part {
+            true => stored.segment_ends.contains_key(&payer),
+            false => stored.payer_quotas.contains_key(&payer),
         };
         let limits = [page_bytes, (page_bytes / MIN_COPY_BYTES).clamp(1, MAX_COPY_COUNT)];
         let copies = match has_copies {

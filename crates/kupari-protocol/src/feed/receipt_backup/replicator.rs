@@ -67,6 +67,8 @@ pub(crate) struct ReceiptReplicator {
     transfers: Transfers,
     quota: CopyQuota,
     blocked_payees: BTreeSet<AccountId>,
+    /// An acknowledgement unblocks a payee once while the quota is used up. A dishonest one would have it exceeded without end.
+    unblocked_payees: BTreeSet<AccountId>,
     /// Nothing is due before this, unless an input resets it.
     next_scan_ms: u64,
     next_quota_record_ms: u64,
@@ -81,6 +83,7 @@ impl ReceiptReplicator {
             transfers: Transfers::default(),
             quota: step.state().receipt_copies().own_quota,
             blocked_payees: step.state().blocked_payees().clone(),
+            unblocked_payees: BTreeSet::new(),
             next_scan_ms: 0,
             next_quota_record_ms: 0,
         }
@@ -88,8 +91,10 @@ impl ReceiptReplicator {
 
     pub fn handle_receipt_ack(&mut self, step: &mut Step, from: AccountId, sequences: Range<u64>) {
         let payee = self.payees.entry(from).or_default();
-        let is_unblocked =
-            sequences.end >= payee.copied_sequence && self.blocked_payees.remove(&from);
+        let is_unblocked = sequences.end >= payee.copied_sequence
+            && self.blocked_payees.contains(&from)
+            && self.unblocked_payees.insert(from)
+            && self.blocked_payees.remove(&from);
         payee.acknowledged = sequences;
         // A busy payer gets hundreds of these per batch, and only the last one lets it be saved.
         for waiting in &mut self.batches {
@@ -237,6 +242,7 @@ impl ReceiptReplicator {
         let now_ms = step.now_ms();
         if self.quota.has_share(step.get_timestamp_ms(), UNBLOCKING_PERCENTAGE) {
             self.blocked_payees.clear();
+            self.unblocked_payees.clear();
         }
         if self.blocked_payees != *step.state().blocked_payees() {
             step.record(PaymentsRecord::SetBlockedPayees(self.blocked_payees.clone()));
@@ -258,4 +264,22 @@ impl ReceiptReplicator {
 fn is_enabled(step: &Step) -> bool {
     get_copy_count(step) > 0
         && step.state().ledger().get_account(step.member).status != AccountStatus::Closed
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn payee_that_acknowledges_only_while_blocked_is_unblocked_once() {
+        let (mut step, payee) = (Step::from_test_network(&TestNetwork::new(4, 0)), AccountId(1));
+        let mut replicator = ReceiptReplicator::new(&step);
+        for is_still_blocked in [false, true] {
+            replicator.blocked_payees.insert(payee);
+            replicator.handle_receipt_ack(&mut step, payee, u64::MAX..u64::MAX);
+            assert_eq!(replicator.blocked_payees.contains(&payee), is_still_blocked);
+        }
+    }
 }

@@ -8,6 +8,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{AccountId, BLOCK_PAYMENTS, Receipt};
 
 use super::cipher::BackupPlaintext;
+use super::invoice_lists::InvoiceLists;
 use crate::api::PaymentRequest;
 use crate::history::query::find_batches;
 use crate::history::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch};
@@ -29,6 +30,9 @@ pub(super) struct Segment {
     /// The sequence number after the last history entry that it covers.
     pub next_sequence: u64,
     items: Vec<SegmentItem>,
+    /// Encrypted separately.
+    #[borsh(skip)]
+    pub invoice_lists: InvoiceLists,
 }
 
 impl BackupPlaintext for Segment {
@@ -55,7 +59,11 @@ pub(super) fn read_segment(
     // A recovered payment may be in the history before an earlier certified batch is.
     let end_sequence = committed.state.find_unsaved_sequence().unwrap_or(u64::MAX);
     let starts = find_batches(history, member, from_sequence, MAX_ENTRY_COUNT)?;
-    let mut segment = Segment { next_sequence: from_sequence, items: Vec::new() };
+    let mut segment = Segment {
+        next_sequence: from_sequence,
+        items: Vec::new(),
+        invoice_lists: InvoiceLists::default(),
+    };
     let (mut byte_count, mut payment_count) = (0, 0);
     let mut has_more = starts.len() == MAX_ENTRY_COUNT;
     for start in starts {
@@ -71,6 +79,10 @@ pub(super) fn read_segment(
         }
         segment.next_sequence = segment.next_sequence.max(sequences.end);
         payment_count += sequences.count();
+        for (sequence, list) in entry.iter_invoice_lists() {
+            byte_count += list.len();
+            segment.invoice_lists.0.push((sequence, list.clone()));
+        }
         if let Some(item) = create_item(&entry) {
             byte_count += get_encoded_size(&item);
             segment.items.push(item);
@@ -97,7 +109,9 @@ fn create_item(entry: &HistoryEntry) -> Option<SegmentItem> {
             let payments = batch.payments.iter().map(remove_private_fields).collect();
             Some(SegmentItem::Sent(SentBatch { payments, ..batch.clone() }))
         }
-        HistoryBody::Recovered(receipt) if receipt.remittances.is_some() => {
+        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _)
+            if receipt.remittances.is_some() =>
+        {
             Some(SegmentItem::Recovered(receipt.clone()))
         }
         _ => None,

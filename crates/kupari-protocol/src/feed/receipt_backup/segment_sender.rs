@@ -65,7 +65,7 @@ type NextSegment = Result<(EncryptedSegment, bool), bool>;
 impl SegmentSender {
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
-        if matches!(entry.body, HistoryBody::Sent(_) | HistoryBody::Recovered(_)) {
+        if matches!(entry.body, HistoryBody::Sent(_)) || entry.is_recovered() {
             for progress in self.holders.values_mut() {
                 progress.is_current = false;
                 self.next_scan_ms = self.next_scan_ms.min(progress.next_send_ms);
@@ -190,7 +190,12 @@ fn create_segment(
     Ok(match catch_damage(read_segment(committed, step.member, first_sequence))? {
         Ok(SegmentRead::Ready(segment, has_more)) => {
             let (next_sequence, ciphertext) = (segment.next_sequence, encrypt_item(step, &segment));
-            Ok((EncryptedSegment { first_sequence, next_sequence, ciphertext }, has_more))
+            let invoice_lists = Some(&segment.invoice_lists).filter(|it| !it.0.is_empty());
+            let invoice_lists = invoice_lists.map(|lists| encrypt_item(step, lists));
+            Ok((
+                EncryptedSegment { first_sequence, next_sequence, ciphertext, invoice_lists },
+                has_more,
+            ))
         }
         Ok(SegmentRead::End) => Err(true),
         Ok(SegmentRead::Pending) | Err(_) => Err(false),

@@ -3,7 +3,7 @@
 use kupari_types::{AccountId, Receipt, Totals};
 
 use crate::api::MissingRange;
-use crate::history::HistoryBody;
+use crate::history::{HistoryBody, RecoveredFields};
 use crate::message::{Direction, ReceiptGap};
 use crate::state::{Coverage, HistorySink, MemberState, Stage};
 
@@ -24,7 +24,12 @@ impl MemberState {
         }
     }
 
-    pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
+    pub(crate) fn recover_outgoing(
+        &mut self,
+        receipt: &Receipt,
+        fields: &[RecoveredFields],
+        history: &mut HistorySink<'_>,
+    ) {
         self.save_batches_of_payee(receipt.payee, history);
         let certified_totals = &self.chain.cut.get_totals(self.member).clone();
         self.update_coverage(Direction::Outgoing, receipt.payee, |coverage| {
@@ -39,7 +44,12 @@ impl MemberState {
             }
         }
         for block in receipt.clone().split_into_blocks() {
-            history.push(self.time_ms, || HistoryBody::Recovered(block));
+            let fields = fields.iter().filter(|it| block.get_sequences().contains(&it.sequence));
+            let fields = Vec::from_iter(fields.cloned());
+            history.push(self.time_ms, || match fields.is_empty() {
+                true => HistoryBody::Recovered(block),
+                false => HistoryBody::RecoveredWithFields(block, fields),
+            });
         }
         if receipt.remittances.is_none() {
             self.add_unrecovered(MissingRange::from_sent(receipt));

@@ -70,12 +70,15 @@ impl MemberState {
 
     pub(in crate::feed) fn append_segment(
         &mut self,
-        copy: &ReceiptCopy,
+        payer: AccountId,
+        copies: &[ReceiptCopy],
         quota: CopyQuota,
         history: &mut HistorySink<'_>,
     ) {
-        self.feed.receipt_copies.segment_ends.insert(copy.payee, (copy.next_sequence, quota));
-        history.push(self.time_ms, || HistoryBody::ReceiptCopy(copy.payee, copy.clone()));
+        for copy in copies {
+            self.feed.receipt_copies.segment_ends.insert(payer, (copy.next_sequence, quota));
+            history.push(self.time_ms, || HistoryBody::ReceiptCopy(payer, copy.clone()));
+        }
     }
 
     pub(in crate::feed) fn store_receipt_copies(

@@ -111,8 +111,9 @@ impl Leader {
                     Ok(())
                 }
                 Job::Feed(FeedJob::AnswerCopyQuery(query)) => {
-                    let (result, read_bytes) =
-                        meter_reads(committed, &mut cost, |it| create_copy_pages(it, peer, &query));
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |it| {
+                        create_copy_pages(step.state(), it, peer, &query)
+                    });
                     self.jobs.charge_answer(
                         now_ms,
                         peer,
