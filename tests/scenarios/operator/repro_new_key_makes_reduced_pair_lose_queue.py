@@ -1,7 +1,10 @@
+# fixed:
+# open: --empty-disk
 """If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost.
 
 Node 0 is down, and node 1 queues a hold. The firm reduces itself to one node, and replaces its node key before the
 restart that both changes need. Node 0 then starts with its intact disk. --control keeps the key.
+With --empty-disk, node 0 has lost its disk too, so nothing shows that it was one of a pair.
 """
 
 from support.founded_network import *
@@ -22,6 +25,8 @@ def reproduce_bug():
         removed_node.stop()
         if not IS_CONTROL:
             firm.rotate_keys()
+        if "--empty-disk" in sys.argv:
+            kept_node.wipe()
         kept_node.start()
         is_waiting = lambda: "removed node" in (kept_node.get_status().get("waiting_on") or "")
         require_value(wait_until(lambda: is_waiting() or kept_node.is_ready(), 60), "node 0 waits or is ready")
