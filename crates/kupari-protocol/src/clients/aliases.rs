@@ -5,9 +5,11 @@
 
 use std::io;
 
+use super::limited_cancellations::has_limited_cancellation;
 use super::views::get_payment;
 use crate::api::{
-    Failure, PaymentStatus, PaymentView, RequestError, iter_path_aliases, parse_quoted_key,
+    Failure, PaymentRequest, PaymentStatus, PaymentView, RequestError, iter_path_aliases,
+    parse_quoted_key,
 };
 use crate::history::IdState;
 use crate::state::Committed;
@@ -52,16 +54,19 @@ pub(super) fn find_ambiguous_alias(
     Ok(None)
 }
 
-/// Replaces `id`, the content of `quoted_key`, by that key if only the key has been used or cancelled.
+/// Replaces the id of `payment`, which is the content of `quoted_key`, by that key if only the key has
+/// been used or cancelled.
 pub(super) fn resolve_quoted_key(
     step: &Step,
     committed: &mut Committed<'_>,
-    id: &mut String,
+    payment: &mut PaymentRequest,
     mut quoted_key: String,
 ) -> io::Result<()> {
+    let (rows, id) = (std::iter::once((payment.payee, payment.amount)), &mut payment.remittance.id);
     if step.working.ids.resolve_id(committed.history, id)? == IdState::Unused
         && (step.working.ids.resolve_id(committed.history, &mut quoted_key)? != IdState::Unused
-            || step.working.failure_key.find_failure(step.state(), &quoted_key).is_some())
+            || step.working.failure_key.find_failure(step.state(), &quoted_key).is_some()
+            || has_limited_cancellation(step, committed, &quoted_key, rows)?)
     {
         *id = quoted_key;
     }

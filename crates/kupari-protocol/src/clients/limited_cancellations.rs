@@ -5,27 +5,22 @@
 //!
 //! The id itself stays unused. Two ids that no payment can have are cancelled instead: a *marker*, and
 //! one for the token's [`CancellationScope`]. A submission within that scope then cancels the id itself.
-//! After a rollback, the log of failed ids returns the marker without its scope. The id then counts
-//! as cancelled for every payment, so a restore never pays what a client was told is never paid.
+//! After a rollback, the log of failed ids returns the marker without its scope. `FailureKey::find_failure`
+//! then reports the id as cancelled for every payment, also for a restored one.
 
 use std::io;
 
-use kupari_types::text::normalize_text;
-use kupari_types::{AccountId, Digest, Domain};
+use kupari_types::AccountId;
 
 use super::queue_changes::{cancel_unused_id, log_repeated_cancellation};
 use crate::access::record::AccessRecord;
 use crate::access::state::CancellationScope;
 use crate::api::{Failure, PaymentRequest};
 use crate::history::IdState;
+use crate::payments::failure_backup::create_marker_id;
 use crate::payments::record::PaymentsRecord;
 use crate::state::Committed;
 use crate::step::Step;
-
-pub(super) fn create_marker_id(id: &str) -> String {
-    let Digest(bytes) = Digest::compute(Domain::MemberSecret, &&*normalize_text(id));
-    format!("\0cancel {:032x}", u128::from_le_bytes(bytes.as_chunks().0[0]))
-}
 
 fn create_scope_id(marker_id: &str, scope_index: usize) -> String {
     format!("{marker_id} {scope_index}")
@@ -64,7 +59,8 @@ pub(super) fn cancel_within_scope(
     Ok(true)
 }
 
-/// Returns whether a limited cancellation of `id` applies to a request with the payees and amounts of `rows`.
+/// Returns whether a limited cancellation in the history applies to `id`, in a request with
+/// the payees and amounts of `rows`.
 pub(super) fn has_limited_cancellation(
     step: &Step,
     committed: &mut Committed<'_>,
@@ -73,13 +69,11 @@ pub(super) fn has_limited_cancellation(
 ) -> io::Result<bool> {
     let (state, ledger_payee) = (step.state(), step.membership.config.ledger_payee());
     let scopes = &state.access.cancellation_scopes;
-    if scopes.is_empty() && state.recovered_failed_ids().is_empty() {
+    if scopes.is_empty() {
         return Ok(false);
     }
     let marker_id = create_marker_id(id);
-    if step.working.failure_key.find_failure(state, &marker_id).is_some() {
-        return Ok(true);
-    } else if !is_cancelled(step, committed, marker_id.clone())? {
+    if !is_cancelled(step, committed, marker_id.clone())? {
         return Ok(false);
     }
     for (index, scope) in scopes.iter().enumerate() {

@@ -21,6 +21,12 @@ const UNCERTAIN_CANCELLATION_CODE: u8 = u8::MAX;
 /// which versions 4 to 7 logged without an uncertainty marker even if the id may have been paid.
 const CANCELLATION_CODE: u8 = u8::MAX - 1;
 
+/// Returns the id under which the log has a limited token's cancellation of the unused `id`.
+pub(crate) fn create_marker_id(id: &str) -> String {
+    let Digest(bytes) = Digest::compute(Domain::MemberSecret, &&*normalize_text(id));
+    format!("\0cancel {:032x}", u128::from_le_bytes(bytes.as_chunks().0[0]))
+}
+
 pub(crate) struct FailureKey(pub Digest);
 
 impl FailureKey {
@@ -32,13 +38,18 @@ impl FailureKey {
         move |code| FailedId { fingerprint: factor.wrapping_mul(code.into()).wrapping_add(offset) }
     }
 
-    /// Returns how `id` failed before a rollback, if `state` has recovered that.
+    /// Returns how `id` failed before a rollback, if `state` has recovered that. The scope of a
+    /// limited token's cancellation is not in the log, so that one covers every payment.
     pub fn find_failure(&self, state: &MemberState, id: &str) -> Option<Failure> {
         let recovered_ids = state.recovered_failed_ids();
         let create_entry = (!recovered_ids.is_empty()).then(|| self.hash_id(id))?;
         let mut failures =
             [(CANCELLATION_CODE, &Failure::Cancelled)].into_iter().chain((0..).zip(&*FAILURES));
-        Some(*failures.find(|&(code, _)| recovered_ids.contains(&create_entry(code)))?.1)
+        let own_failure = failures.find(|&(code, _)| recovered_ids.contains(&create_entry(code)));
+        own_failure.map(|(_, &failure)| failure).or_else(|| {
+            let marker = self.compute_failed_id(&create_marker_id(id), Failure::Cancelled);
+            recovered_ids.contains(&marker).then_some(Failure::Cancelled)
+        })
     }
 
     /// Returns whether `id` ended with `failure` before a rollback, and was certainly unpaid then.
