@@ -5,6 +5,8 @@ import { isKnownNotice } from "./notices.js";
 
 export const RECENT_PAYMENT_COUNT = 14;
 const NOTICE_COUNT = 5;
+/** Only the newest notice of this type is listed, because each settlement has one. */
+const STATEMENT_TYPE = "statement.created";
 const ROLLBACK_TYPE = "member.rolled_back";
 export const WINDOW_SECONDS = 60;
 /** The samples that are kept of each second. Beyond this, they are a uniform random sample. */
@@ -129,9 +131,11 @@ export class Activity {
       (notice) => isKnownNotice(notice) && !this.notices.some(({ id }) => id && id === notice.id),
     );
     if (added.length > 0) {
-      const merged = [...added.reverse(), ...this.notices].sort(
+      const sorted = [...added.reverse(), ...this.notices].sort(
         (left, right) => Date.parse(right.timestamp) - Date.parse(left.timestamp),
       );
+      const statement = sorted.find(({ type }) => type === STATEMENT_TYPE);
+      const merged = sorted.filter((it) => it.type !== STATEMENT_TYPE || it === statement);
       const rollback = merged.find(({ type }) => type === ROLLBACK_TYPE);
       this.notices = merged.filter((notice, index) =>
         notice.type === ROLLBACK_TYPE ? notice === rollback : index < NOTICE_COUNT,

@@ -143,6 +143,8 @@ export class PaymentForm {
 
   /** Must be called whenever the user navigates to the page. */
   openPage() {
+    // The previous page's scroll position would hide the amount of a refund.
+    scrollTo(0, 0);
     if (this.#unseen) {
       this.#markAnswered(this.#unseen);
     } else if (!this.#form.hidden) {

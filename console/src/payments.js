@@ -44,6 +44,16 @@ export function createSignedAmount({ direction, amount_minor }, className) {
 }
 
 /**
+ * Lets the amount in `element` wrap between its groups of digits, and returns `element`.
+ * @param {HTMLElement} element
+ */
+function allowWrapping(element) {
+  const groups = element.textContent.split(/(?<=,)/);
+  element.replaceChildren(...groups.flatMap((it) => [createElement("wbr", ""), it]).slice(1));
+  return element;
+}
+
+/**
  * @param {Direction} direction
  * @param {string} name
  */
@@ -90,7 +100,9 @@ export function createPaymentTable(client, payments) {
         title: `Amount (${payments[0]?.currency})`,
         className: "amount",
         createCell: (payment) =>
-          createSignedAmount(payment, canBePaid(payment) ? payment.direction : "unpaid"),
+          allowWrapping(
+            createSignedAmount(payment, canBePaid(payment) ? payment.direction : "unpaid"),
+          ),
       },
       {
         title: "",
@@ -153,7 +165,7 @@ async function showAtomicRows(client, { atomic_id = "", atomic_count = 1, curren
       {
         title: `Amount (${currency})`,
         className: "amount",
-        createCell: (it) => formatAmount(it.amount_minor),
+        createCell: (it) => allowWrapping(createElement("span", "", formatAmount(it.amount_minor))),
       },
     ];
     const isComplete = rows.length === atomic_count;

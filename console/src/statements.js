@@ -8,7 +8,7 @@ import { createButton, createElement, createTable, getElement } from "./dom.js";
 import { createDownloadButton, STATEMENT_FORMATS } from "./download.js";
 import { PagedList } from "./paged-list.js";
 import { showEntries } from "./statement-entries.js";
-import { formatUtcTime, INVALID_DATE_TEXT } from "./time.js";
+import { formatUtcTime, getTimeZoneName, INVALID_DATE_TEXT } from "./time.js";
 
 const DAYS_PER_PAGE = 7;
 
@@ -142,11 +142,10 @@ function createStatementTable(client, statements, hasLastDay) {
 function renderPeriodDownloads(client) {
   const from = getElement("period-from", HTMLInputElement).value;
   const to = getElement("period-to", HTMLInputElement).value;
-  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
   const isValid = getElement("period-form", HTMLFormElement).checkValidity() && from <= to;
   const name = `statement-${from}-to-${to}`;
   const buttons = STATEMENT_FORMATS.map((format) => {
-    const query = { ...format.query, from, to, time_zone: timeZone };
+    const query = { ...format.query, from, to, time_zone: getTimeZoneName() };
     return createDownloadButton(client, "period-statement", name, { ...format, query }, "");
   });
   const errors =

@@ -3,6 +3,37 @@
 /** This locale writes ISO 8601 dates. The time zone is the browser's. */
 const DATE_TIME = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium" });
 
+/**
+ * The current names of the zones that Chromium calls by a former one, which a system may lack.
+ * @type {Record<string, string>}
+ */
+const CURRENT_ZONE_NAMES = {
+  "Africa/Asmera": "Africa/Asmara",
+  "America/Buenos_Aires": "America/Argentina/Buenos_Aires",
+  "America/Catamarca": "America/Argentina/Catamarca",
+  "America/Cordoba": "America/Argentina/Cordoba",
+  "America/Godthab": "America/Nuuk",
+  "America/Indianapolis": "America/Indiana/Indianapolis",
+  "America/Jujuy": "America/Argentina/Jujuy",
+  "America/Louisville": "America/Kentucky/Louisville",
+  "America/Mendoza": "America/Argentina/Mendoza",
+  "Asia/Calcutta": "Asia/Kolkata",
+  "Asia/Katmandu": "Asia/Kathmandu",
+  "Asia/Rangoon": "Asia/Yangon",
+  "Asia/Saigon": "Asia/Ho_Chi_Minh",
+  "Atlantic/Faeroe": "Atlantic/Faroe",
+  "Europe/Kiev": "Europe/Kyiv",
+  "Pacific/Enderbury": "Pacific/Kanton",
+  "Pacific/Ponape": "Pacific/Pohnpei",
+  "Pacific/Truk": "Pacific/Chuuk",
+};
+
+/** Returns the IANA name of the browser's time zone. */
+export function getTimeZoneName() {
+  const { timeZone } = DATE_TIME.resolvedOptions();
+  return CURRENT_ZONE_NAMES[timeZone] ?? timeZone;
+}
+
 /** A browser reads the typed year 28 as 0028, so each date input has a `min`. */
 export const INVALID_DATE_TEXT = "Enter a complete date, with a four-digit year from 2000 on.";
 

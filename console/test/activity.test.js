@@ -29,3 +29,11 @@ test("events of unknown types displace no notice", () => {
   activity.addEvents([restart, ...Array(20).fill(createEvent("invoice.disputed", null))]);
   assert.deepEqual(activity.notices, [restart]);
 });
+
+test("notices of statements displace no deposit", () => {
+  const activity = new Activity("b");
+  const deposit = createEvent("account.deposited", { amount_minor: "5" });
+  const statements = [1, 2, 3, 4, 5].map((number) => createEvent("statement.created", { number }));
+  activity.addEvents([deposit, ...statements]);
+  assert.deepEqual(activity.notices, [statements.at(-1), deposit]);
+});

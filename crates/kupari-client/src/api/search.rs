@@ -51,6 +51,7 @@ pub struct PaymentQuery {
     /// The leg.
     pub leg: Option<String>,
     /// How `id`, `reference`, `invoice`, `shipment` and `leg` are compared. The default is `exact`.
+    /// With `loose`, `invoice_contains` also ignores spaces and punctuation.
     #[param(inline)]
     pub text_match: Option<TextMatch>,
     /// The earliest `timestamp`, inclusive.

@@ -60,9 +60,21 @@ impl Filter {
                 texts.is_some_and(|texts| self.matches_text(texts[index], text))
             })
             && iter_present(&self.text_parts).all(|(index, part)| {
-                texts.is_some_and(|texts| fold_text(texts[index]).contains(part))
+                texts.is_some_and(|texts| self.contains_part(index, texts[index], part))
             })
             && self.selector.as_ref().is_none_or(|selector| selector.matches(row))
+    }
+
+    /// `index` is that of `text` among the remittance's texts.
+    fn contains_part(&self, index: usize, text: &str, part: &str) -> bool {
+        const INVOICE_INDEX: usize = 2;
+        let text = fold_text(text);
+        let remove_punctuation = |text: &str| text.replace(|it: char| !it.is_alphanumeric(), "");
+        text.contains(part)
+            || self.text_match == TextMatch::Loose
+                && index == INVOICE_INDEX
+                && part.contains(char::is_alphanumeric)
+                && remove_punctuation(&text).contains(&remove_punctuation(part))
     }
 
     fn matches_text(&self, text: &str, expected: &str) -> bool {
