@@ -18,6 +18,14 @@ tests:
             exp_annotations: {summary: No node of the member is ready to pay.}
       - {alertname: KupariCannotPay, eval_time: 5m}
 
+  - name: service discovery finds no node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kupari", instance="a"}', values: 1 stale}
+      - {series: 'kupari_ready{job="kupari", instance="a"}', values: 1 stale}
+    alert_rule_test:
+      - {alertname: KupariCannotPay, eval_time: 3m, exp_alerts: *cannot_pay}
+
   - name: one node is not ready, and then neither
     interval: 1m
     input_series:

@@ -4,8 +4,8 @@ groups:
   - name: kupari
     rules:
       - alert: KupariCannotPay
-        # A node that is down has no kupari_ready series.
-        expr: count by (job) (up{job="kupari"}) unless on (job) kupari_ready == 1
+        # A node that is down has no kupari_ready series, and with service discovery not even an up series.
+        expr: (count by (job) (up{job="kupari"}) or absent(up{job="kupari"})) unless on (job) kupari_ready == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -25,7 +25,9 @@ def reproduce_bug():
             options, expected_status = [], 1
         arguments = ["pay", "--payee", "member-1", "--amount", "1", "--url", proxy.url, *options]
         result = run_client(cluster, [node], *arguments)
-        require_value(result.returncode == expected_status and waits, f"kupari pay submits the payment: {result.stderr}")
+        require_value(
+            result.returncode == expected_status and waits, f"kupari pay submits the payment: {result.stderr}"
+        )
         if waits[0] != b"0ms":
             return f"the first submission has wait={waits[0].decode()}"
 
