@@ -10,6 +10,16 @@ pub const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 /// whether or not the field is quoted.
 const CELL_SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 
+/// Like [`escape_formulas`] for another member's text, and replaces NUL and Ctrl-Z, at which some
+/// programs stop reading a file.
+pub fn escape_foreign_text(text: &str) -> Cow<'_, str> {
+    const TERMINATORS: [char; 2] = ['\0', '\x1a'];
+    match escape_formulas(text) {
+        escaped if escaped.contains(TERMINATORS) => escaped.replace(TERMINATORS, "\u{fffd}").into(),
+        escaped => escaped,
+    }
+}
+
 /// Inserts `'` wherever a spreadsheet could take the rest of `text` for a formula.
 pub fn escape_formulas(text: &str) -> Cow<'_, str> {
     let (mut escaped, mut copied_length, mut is_cell_start) = (String::new(), 0, true);
@@ -28,6 +38,11 @@ pub fn escape_formulas(text: &str) -> Cow<'_, str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn foreign_text_cannot_end_a_file() {
+        assert_eq!(escape_foreign_text("=a\0b\x1a"), "'=a\u{fffd}b\u{fffd}");
+    }
 
     #[test]
     fn formula_is_escaped_wherever_a_cell_may_start() {

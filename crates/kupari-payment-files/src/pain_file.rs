@@ -162,6 +162,13 @@ impl Reader<'_> {
 
     /// Returns the options that `element` states, and `defaults` for the others.
     fn read_options(&self, element: Node, defaults: Options) -> Result<Options> {
+        let names = element.children().map(|child| child.tag_name().name());
+        for name in names.filter(|&name| name != "ReqdExctnDt") {
+            let lowercase_name = name.to_ascii_lowercase();
+            let is_date =
+                ["exctnd", "exctd", "execdt", "executiond"].map(|it| lowercase_name.contains(it));
+            ensure!(!is_date.contains(&true), "{name} may be a misspelled ReqdExctnDt");
+        }
         let date_element = find_element(element, "ReqdExctnDt")?;
         let texts = match date_element.and_then(join_text_nodes) {
             Some(_) => list_texts(element, &["ReqdExctnDt"])?,

@@ -88,7 +88,7 @@ pub async fn execute_run(
         .with_context(|| format!("cannot read {}", path.display()))?;
     let status = client.call(NodeClient::get_status).await?;
     let result_payer = format_payer(&status);
-    let Status { member: payer, currency, node, .. } = status;
+    let Status { member: payer, currency, .. } = status;
     if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
         bail!(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
@@ -117,7 +117,7 @@ pub async fn execute_run(
         { validator };
 
     let zone = find_system_zone();
-    let version = CheckVersion::fetch(client, node.map(|node| node.format_version)).await?;
+    let version = CheckVersion::fetch(client).await?;
     let (checks, warnings) = check_rows(client, &mut rows, |payment, check| {
         duplicates::restore_row_count(payment, check)
             | ((is_xml || has_date_column)

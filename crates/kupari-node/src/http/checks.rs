@@ -18,12 +18,13 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 use kupari_types::{Genesis, Remittance};
 
+use super::account::{confirm_account_count, count_known_accounts};
 use super::authorization::Caller;
 use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::{parse_object, split_rows};
-use super::payments::convert_request;
+use super::payments::{convert_request, is_payee_unknown};
 use super::receipts::is_version_9_active;
 use super::reports::fetch_listing;
 use super::search::{
@@ -130,8 +131,11 @@ async fn read_rows(
     caller.renew_authentication(api).await?;
     let row_count = split_rows(&body)?.len();
     let row_reservation = api.read_budget.reserve((row_count + PAGE_LIMIT) * ROW_BYTES)?;
-    let shared_api = api.clone();
+    let (shared_api, account_count) = (api.clone(), count_known_accounts(api));
     let requests = run_blocking(api, move || parse_rows(&shared_api, &caller, &body)).await??;
+    if requests.iter().any(is_payee_unknown) {
+        confirm_account_count(api, account_count).await?;
+    }
     Ok((requests, [body_reservation, row_reservation]))
 }
 

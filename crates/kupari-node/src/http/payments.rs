@@ -220,7 +220,7 @@ pub(super) async fn submit_bulk(
     Ok(reservation.into_json_response(&BulkResponse { data, check_version }))
 }
 
-fn is_payee_unknown<T>(result: &Result<T, ApiError>) -> bool {
+pub(super) fn is_payee_unknown<T>(result: &Result<T, ApiError>) -> bool {
     matches!(result, Err(ApiError(problem)) if problem.code == ErrorCode::UnknownPayee)
 }
 

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use kupari_client::amount::{format_decimal, format_signed_decimal};
 use kupari_client::api::{StatementFormat, StatementSummary, Timestamp};
-use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
+use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_foreign_text};
 use kupari_client::time::format_timestamp;
 
 use super::statement::{EntryCounts, EntryId};
@@ -121,17 +121,22 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     writer.serialize(opening)?;
     let counts = period.write_entries(view, |entry, EntryId { statement, .. }| {
         Ok(writer.serialize((
-            (statement.number, entry.kind, entry.direction, escape_formulas(&entry.counterparty)),
+            (
+                statement.number,
+                entry.kind,
+                entry.direction,
+                escape_foreign_text(&entry.counterparty),
+            ),
             entry.sequence,
-            entry.id.as_deref().map(escape_formulas),
-            entry.reference.as_deref().map(escape_formulas),
+            entry.id.as_deref().map(escape_foreign_text),
+            entry.reference.as_deref().map(escape_foreign_text),
             format_signed_decimal(entry.direction.apply_sign(entry.amount_minor)),
             format_signed_decimal(entry.balance_minor),
             (
                 entry.saved_at.map(format_time),
                 format_time(entry.settled_at.unwrap_or(summary.settled_at)),
             ),
-            entry.details.list_fields().map(|(_, text)| escape_formulas(text)),
+            entry.details.list_fields().map(|(_, text)| escape_foreign_text(text)),
             currency,
         ))?)
     })?;

@@ -17,6 +17,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use kupari_client::api::{
     DailyStatement, Date, Direction, EntryKind, PeriodStatement, RemittanceDetails, StatementEntry,
@@ -183,6 +184,25 @@ impl Period {
             Some(RollUp::Days(period, _)) => [period.from, last_date.max(period.from)],
             _ => [last_date; 2],
         }
+    }
+
+    /// Returns the first and the last time that it covers. An importer dates the statement by these.
+    pub(super) fn get_time_range(&self) -> Option<[Timestamp; 2]> {
+        let Some(RollUp::Days(period, zone)) = &self.roll_up else {
+            return Some([self.summary.opened_at?, self.summary.settled_at]);
+        };
+        let start = zone.to_timestamp(period.from.into()).ok()?;
+        let end = match period.complete {
+            true => zone.to_timestamp(period.to.at(23, 59, 59, 0)).ok()?,
+            false => start,
+        };
+        Some([start, end.max(self.summary.settled_at)])
+    }
+
+    /// Returns the first and the last day of a period that has no statement, and so no number of its own.
+    pub(super) fn find_days_without_settlement(&self) -> Option<[Date; 2]> {
+        let Some(RollUp::Days(period, _)) = &self.roll_up else { return None };
+        (period.first_number > period.summary.number).then_some([period.from, period.to])
     }
 
     /// Succeeds unless `listing` shows that details of the period's own payments are on their way.

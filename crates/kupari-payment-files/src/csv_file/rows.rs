@@ -69,7 +69,8 @@ impl RowReader<'_> {
         let own_time = parse_timestamp(get_cell(Field::ProcessAfter)).ok();
         let payment_date = self.read_payment_date(get_cell(Field::PaymentDate), own_time, zone);
         let payment_date = payment_date.map_err(|error| errors.push(error)).unwrap_or_default();
-        let scheduled_time = own_time.or(validator.template.process_after);
+        // The command's option can only delay a row.
+        let scheduled_time = own_time.max(validator.template.process_after);
         let due_time = payment_date.max(scheduled_time);
 
         // A date that is not the `process_after` is recorded, so that the same id with another date conflicts.
@@ -102,7 +103,7 @@ impl RowReader<'_> {
             texts: Field::TEXTS.map(get_cell),
             priority: get_cell(Field::Priority),
             process_after: Some(get_cell(Field::ProcessAfter))
-                .filter(|cell| !cell.is_empty())
+                .filter(|cell| !cell.is_empty() && own_time.is_none())
                 .unwrap_or(&due_time),
             expires_at: get_cell(Field::ExpiresAt),
             on_insufficient_funds: get_cell(Field::OnInsufficientFunds),

@@ -117,6 +117,7 @@ fn invalid_element_is_reported_with_its_line() {
         ),
         ("<Dbtr><Nm>Oulu Freight", "<Dbtr><Nm><Value>member-2</Value>", "line 8: Nm has elements"),
         (">TRF<", ">CHK<", "line 8: PmtMtd is \"CHK\""),
+        ("</PmtMtd>", "</PmtMtd><ReqExctnDt>2999-01-01</ReqExctnDt>", "line 8: ReqExctnDt may be"),
         ("</PmtId>", "</PmtId><ChqInstr/>", "line 15: ChqInstr asks for a cheque"),
     ] {
         let errors = validate_text(&FILE.replacen(from, to, 1)).unwrap().errors;

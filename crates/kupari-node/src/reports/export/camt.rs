@@ -55,7 +55,10 @@ pub(super) fn write_document(
     let created_at = format_timestamp(*settled_at);
     let network_prefix = hex::encode(&period.membership.config.network_id().0[..4]);
     let mut id = format!("{network_prefix}-{}-{}", period.member.0, period.first_number);
-    if period.first_number != *number {
+    if let Some([from, to]) = period.find_days_without_settlement() {
+        let [from, to] = [from, to].map(|date| date.strftime("%Y%m%d"));
+        id = format!("{network_prefix}-{}-{from}-{to}", period.member.0);
+    } else if period.first_number != *number {
         id += &format!("-{number}");
     }
     let pagination = match period.is_incomplete() {
@@ -70,11 +73,8 @@ pub(super) fn write_document(
          <Stmt><Id>{id}</Id>{pagination}\
          <ElctrncSeqNb>{number}</ElctrncSeqNb><CreDtTm>{created_at}</CreDtTm>\n"
     )?;
-    if let Some(opened_at) = summary.opened_at.map(format_timestamp) {
-        writeln!(
-            output,
-            "<FrToDt><FrDtTm>{opened_at}</FrDtTm><ToDtTm>{created_at}</ToDtTm></FrToDt>"
-        )?;
+    if let Some([start, end]) = period.get_time_range().map(|times| times.map(format_timestamp)) {
+        writeln!(output, "<FrToDt><FrDtTm>{start}</FrDtTm><ToDtTm>{end}</ToDtTm></FrToDt>")?;
     }
     let account_id = format_account_id(member);
     // A member's name has no character that needs escaping.

@@ -33,12 +33,14 @@ pub struct CheckVersion {
 
 impl CheckVersion {
     /// Must precede the check that it stands for.
-    pub async fn fetch(client: &MemberClient, format_version: Option<u16>) -> Result<Self> {
+    pub async fn fetch(client: &MemberClient) -> Result<Self> {
         let created_at = Timestamp::now();
-        let text = match format_version.is_none_or(|version| version >= MIN_FORMAT_VERSION) {
-            true => Some(client.call(NodeClient::get_check_version).await?),
-            false => None,
+        // A node that has answered a check is in sync. An empty one reports an old format version.
+        let fetch_text = async |node: &NodeClient| {
+            let (text, status) = (node.get_check_version().await?, node.get_status().await?);
+            Ok(status.node.is_none_or(|it| it.format_version >= MIN_FORMAT_VERSION).then_some(text))
         };
+        let text = client.call(fetch_text).await?;
         Ok(Self { text, created_at })
     }
 }

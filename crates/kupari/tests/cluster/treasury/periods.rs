@@ -64,6 +64,16 @@ async fn period_has_the_statements_of_its_days_in_its_time_zone() {
             text.contains(&format!("<BookgDt><Dt>{last}</Dt>"))
                 && text.contains("incomplete period")
         );
+        let start = TimeZone::get(zone).unwrap().to_timestamp(first.into()).unwrap();
+        assert!(text.contains(&format!("<FrDtTm>{start:.3}</FrDtTm>")), "{text}");
+        let mut ids = Vec::new();
+        for day in [last + 2.days(), last + 3.days()] {
+            let text = expect_success(export_period(day, day, zone, "camt053").await);
+            ids.extend(
+                text.split(['<', '>']).skip_while(|it| *it != "Id").nth(1).map(str::to_owned),
+            );
+        }
+        assert_ne!(ids[0], ids[1]);
 
         let error =
             expect_failure(export_period(first - 9.days(), first - 1.day(), zone, "csv").await);
