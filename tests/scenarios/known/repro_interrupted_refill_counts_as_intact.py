@@ -22,7 +22,8 @@ def get_durable_offset(node):
 
 
 def reproduce_bug():
-    cluster = create_cluster(replica_count=3)
+    # With the segments of other members, the log exceeds the 1 MiB in the leader's memory, and one snapshot refills the node.
+    cluster = create_cluster(replica_count=3).disable_receipt_backup()
     proxies = create_sibling_proxies(cluster, 2)
     with cluster:
         first_payee, second_payee, _, payer = [nodes[0] for nodes in cluster.members]
