@@ -22,6 +22,10 @@ IS_CONTROL = "--control" in sys.argv
 FAKETIME_LIBRARY = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
 
 
+class MissedPreconditionError(Exception):
+    """The set-up has missed its time window, so the run has tested nothing."""
+
+
 class Devnet:
     def __init__(self, root_directory):
         self.root_directory = root_directory
@@ -188,6 +192,9 @@ def run_check(list_failures):
     try:
         with start_devnet() as devnet:
             failures = list(list_failures(devnet))
+    except MissedPreconditionError as error:
+        print(f"INCONCLUSIVE: {error}")
+        sys.exit(2)
     except BaseException:
         traceback.print_exc()
         print("NO VERDICT")

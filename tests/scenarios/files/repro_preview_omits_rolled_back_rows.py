@@ -8,7 +8,7 @@ import json
 import time
 import urllib.error
 
-from payment_run_support import IS_CONTROL, create_id, run_check
+from payment_run_support import IS_CONTROL, MissedPreconditionError, create_id, run_check
 
 TOTAL_MINOR = 9000000
 
@@ -40,7 +40,8 @@ def list_failures(devnet):
     if not IS_CONTROL:
         devnet.run_command(*backup_arguments)
     devnet.run_command("devnet", "wipe", *location)
-    assert time.time() < due_time - 1, "the rows became due before the disks were lost"
+    if time.time() >= due_time - 1:
+        raise MissedPreconditionError("the rows became due before the disks were lost")
     for node in nodes:
         devnet.run_command("restore", "--config", node["config_file"], "--backup-directory", backup_directory)
     devnet.run_command("devnet", "restart", *location)

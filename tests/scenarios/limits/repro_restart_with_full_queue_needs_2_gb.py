@@ -2,7 +2,7 @@
 """With a full queue, the log grows to several hundred MB, and a restart needs twice the documented 1 GB of memory.
 
 The member has 249,000 scheduled payments with 96 MB of texts, which is within the queue's limits. It then pays until
-its log has 550 MiB, or for at most 490,000 payments, and restarts. Large metadata only shortens that time.
+its log has 550 MiB, or for at most 1,000,000 payments, and restarts. Large metadata only shortens that time.
 
 --control: no scheduled payments.
 """
@@ -13,7 +13,7 @@ import os
 from limits_support import *
 
 SCHEDULED_COUNT = 0 if IS_CONTROL else 249_000
-BULK_ROW_COUNT, MAX_BULK_COUNT = 7_000, 70
+BULK_ROW_COUNT, MAX_BULK_COUNT = 7_000, 70 if IS_CONTROL else 143
 TARGET_LOG_MIB, MEMORY_LIMIT_MIB = 550, 1_280
 
 

@@ -1,9 +1,11 @@
 # fixed:
 # fixed: --decoding-proxy
+# open: --decoding-proxy --unused-id
 """The cancellation of `a` also cancels a later payment `a/`.
 
 With --decoding-proxy, KUPARI_OLD_BINARY queues the payments `a` and `a/`. After the upgrade, the cancellation of `a/`
 through nginx with `proxy_pass http://NODE/;` cancels `a`. Each must still be cancellable by itself.
+With --unused-id, only `a` is a payment, and there is no upgrade.
 With --control, the id is `a-` instead of `a/`.
 """
 
@@ -45,14 +47,21 @@ def cancel_through_proxy() -> str | None:
 
 
 def reproduce_fault() -> str | None:
-    if "--decoding-proxy" in sys.argv:
+    if "--decoding-proxy" in sys.argv and "--unused-id" not in sys.argv:
         return cancel_through_proxy()
     with Cluster(options=OPTIONS) as cluster:
         payer = cluster.members[0][0]
         require_value(payer.submit_payment("a", "member-1", DEPOSIT + 1).status == 202, "a is queued")
-        require_value(payer.call_api("POST", "/v1/payments/a/cancel", timeout=15).status == 200, "a is cancelled")
-        if payer.submit_payment(SLASH_ID, "member-1", DEPOSIT + 1).body.get("status") == "cancelled":
-            return f"the cancellation of a cancelled {SLASH_ID}"
+        if "--decoding-proxy" in sys.argv:
+            cancelled_id, other_id = SLASH_ID, "a"
+            with Nginx(cluster.root_directory, f"location / {{ proxy_pass http://127.0.0.1:{payer.port}/; }}") as proxy:
+                response = proxy.create_client(payer).call_api("POST", f"{SLASH_PATH}/cancel", timeout=15)
+                require_value(response.status, "nginx answers")
+        else:
+            cancelled_id, other_id = "a", SLASH_ID
+            require_value(payer.call_api("POST", "/v1/payments/a/cancel", timeout=15).status == 200, "a is cancelled")
+        if payer.submit_payment(other_id, "member-1", DEPOSIT + 1).body.get("status") == "cancelled":
+            return f"the cancellation of {cancelled_id} cancelled {other_id}"
         return None
 
 
