@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --receipt-backup
 """The cancellation of a payment that was paid before a restore says only "the payment is refused".
 
 docs/api.md defines `refused` as never paid, unless `refusal_reason` is `possible_duplicate`. The 409 and `kupari cancel`

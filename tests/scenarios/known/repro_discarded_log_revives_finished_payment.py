@@ -1,6 +1,7 @@
 # fixed:
 # fixed: --reconciled
 # fixed: --reconciled --scheduled-withdrawal
+# fixed: --receipt-backup
 """The queue of a discarded log must not revive a payment that was paid or cancelled after that log ended.
 
 A member's only node queues four payments and is copied. It then cancels one and pays two, of which one is a withdrawal, whose id no payee
@@ -66,10 +67,11 @@ def reproduce_bug() -> str | None:
             return ["saved" if status in PAID_STATUSES else status for status in statuses]
 
         # While the withdrawal's id is forgotten, an unknown id gets 503.
+        has_copies = "--receipt-backup" in sys.argv
         expected = [
-            "not_found" if IS_RECONCILED else "not_ready",
+            "not_found" if IS_RECONCILED or has_copies else "not_ready",
             "saved",
-            "refused",
+            "saved" if has_copies else "refused",
             "refused" if is_refused else "queued",
         ]
         if not wait_until(lambda: list_statuses() == expected, 30):

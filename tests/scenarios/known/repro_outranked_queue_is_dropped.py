@@ -1,6 +1,7 @@
 # fixed: --lost-node
 # fixed:
 # fixed: --reconciled
+# fixed: --reconciled --receipt-backup
 # fixed: --volume-snapshot
 """An accepted payment on a trio's one intact node survives an abandoned log with a higher ballot.
 

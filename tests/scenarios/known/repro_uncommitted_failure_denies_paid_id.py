@@ -1,5 +1,6 @@
 # fixed:
 # fixed: --restore
+# fixed: --receipt-backup
 """After a reported rollback, a saved payment has the status `cancelled`, which means never paid.
 
 A trio's leader is cut off, logs a cancellation that it cannot commit, and is killed. The other two nodes pay that

@@ -1,5 +1,6 @@
 # fixed:
 # fixed: --rollback
+# fixed: --rollback --receipt-backup
 """The unchanged repeat of a saved payment with `check_version` gets the permanent 409 `check_outdated`.
 
 That error means that the id is new and that nothing was submitted. By default the repeat reaches a paused former leader,
@@ -74,7 +75,7 @@ def repeat_on_former_leaders(cluster, is_control):
 
 def reproduce_bug(is_control):
     # Without a copy, the withdrawal's id stays forgotten.
-    settings = "receipt_backup_count = 0\n" if "--rollback" in sys.argv else ""
+    settings = "receipt_backup_count = 0\n" if "--rollback" in sys.argv and "--receipt-backup" not in sys.argv else ""
     with Cluster([10**6] * 4, [3, 2, 2, 2], ["--block-interval", "500ms"], has_proxies=False, settings=settings) as cluster:
         responses = (repeat_after_rollback if "--rollback" in sys.argv else repeat_on_former_leaders)(cluster, is_control)
         print("repeats:", [(it.status, it.body.get("code") or it.body["status"], it.body.get("waiting_on")) for it in responses])

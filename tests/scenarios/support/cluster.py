@@ -296,8 +296,11 @@ class Cluster:
         self.nodes = [node for nodes in self.members for node in nodes]
 
     def disable_receipt_backup(self):
-        """Leaves a payment's id only at its payer and its payee, as after the backup has overflowed. Returns `self`."""
-        for node in self.nodes:
+        """Leaves a payment's id only at its payer and its payee, as after the backup has overflowed. Returns `self`.
+
+        A case with `--receipt-backup` keeps the default.
+        """
+        for node in [] if "--receipt-backup" in sys.argv else self.nodes:
             path = pathlib.Path(node.config_file)
             path.write_text("receipt_backup_count = 0\n" + path.read_text())
         return self
