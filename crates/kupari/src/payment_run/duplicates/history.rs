@@ -106,7 +106,10 @@ impl<'a> HistorySearch<'a> {
             let (mut probe_lists, mut queries) = (HashSet::new(), Vec::new());
             let is_checked = DuplicateCriterion::DEFAULT.contains(&criterion);
             for &Entry { row, check, .. } in entries {
-                if is_checked && check.duplicate.is_none() || self.find_match(row).is_some() {
+                // The copy of a held row for one of its invoices conflicts with that row's id, and so
+                // has no result.
+                let has_no_duplicate = is_checked && !check.has_error && check.duplicate.is_none();
+                if has_no_duplicate || self.find_match(row).is_some() {
                     continue;
                 }
                 let probes = self.list_probes(row, &[criterion]);
