@@ -23,6 +23,8 @@ Segments reuse the history entry, the index key and the query of copies, with th
   One segment per 10 s on a saturated machine, and a holder that waits a second for a sync to share, gave 1,575 ms. The seeds range from 0.6 to over 3 s in each case.
 - A holder on a thin link that refused segments still received each retry of up to 64 KiB. Its own payments took up to 29 s, where 15 s are allowed. An overloaded holder now does not answer, so the payer sends only queries.
 - Asking for the end of the copy only after the first payment added a round trip, in which a test killed the payer. The payer now asks when the link opens.
+- One payment that had been lost and reconciled made every later segment useless for its payee, because no receipt continued the total. A segment now names such payees, and its start. A recovery passes their gaps while
+  the holder has omitted no segment. `ids_after_a_lost_one_return_from_segments` shows it.
 
 ## Cost
 

@@ -11,7 +11,7 @@ use kupari_types::{AccountId, MAX_MEMBER_COUNT};
 use super::cipher::decrypt_item;
 use super::copy_store::iter_segment_holders;
 use super::invoice_lists::{INVOICE_LIST_PAYEE, RecoveredInvoiceLists};
-use super::item_queue::{ItemQueue, ReturnedItem};
+use super::item_queue::{ItemQueue, ReturnedItem, Source};
 use super::segment::{SEGMENT_BYTES, Segment};
 use super::{BackupBody, BackupItem};
 use crate::history::ReceiptCopy;
@@ -30,6 +30,8 @@ struct Scan {
     queried_sequence: Option<u64>,
     /// Since when the recovery has needed its next valid copy.
     due_ms: Option<u64>,
+    /// For segments: it has omitted none that the recovery needs below this sequence number.
+    contiguous_sequence: u64,
 }
 
 #[derive(Default)]
@@ -84,6 +86,8 @@ impl CopyFetcher {
                 };
                 if let Some(from_sequence) = from_sequence.filter(|&it| scan.next_sequence <= it) {
                     scan.due_ms.get_or_insert(now_ms);
+                    scan.contiguous_sequence =
+                        scan.contiguous_sequence.max(segment_sequence.unwrap_or(0));
                     if is_due && query.len() < MAX_MEMBER_COUNT {
                         // A repeated query keeps its sequence number, so that a slow answer is of use.
                         query.push((payee, *scan.queried_sequence.get_or_insert(from_sequence)));
@@ -127,7 +131,13 @@ impl CopyFetcher {
             };
             (scan.next_sequence, scan.queried_sequence) = (last.next_sequence, None);
             let has_progress = if payee == step.member {
-                let next_sequence = expand_segments(step, &copies, from_sequence, &mut items);
+                let next_sequence = expand_segments(
+                    step,
+                    &copies,
+                    from_sequence,
+                    &mut scan.contiguous_sequence,
+                    &mut items,
+                );
                 scan.next_sequence = scan.next_sequence.max(next_sequence);
                 next_sequence > from_sequence
             } else if payee == INVOICE_LIST_PAYEE {
@@ -178,7 +188,9 @@ impl CopyFetcher {
                 .is_some_and(|scan| scan.due_ms.is_none_or(|it| step.now_ms() < it + timeout_ms))
                 && (!has_answer || step.peers.is_connected(*peer))
         };
-        !self.payees.contains(&INVOICE_LIST_PAYEE) || holders.iter().any(is_awaited)
+        // The wait does not start again once segments are read, because their receipts are not kept.
+        !self.payees.contains(&step.member)
+            && (!self.payees.contains(&INVOICE_LIST_PAYEE) || holders.iter().any(is_awaited))
     }
 
     pub fn has_started(&self, step: &Step, payee: AccountId) -> bool {
@@ -191,6 +203,7 @@ fn expand_segments(
     step: &Step,
     copies: &[ReceiptCopy],
     from_sequence: u64,
+    contiguous_sequence: &mut u64,
     items: &mut Vec<ReturnedItem>,
 ) -> u64 {
     let (mut next_sequence, mut byte_count) = (from_sequence, 0);
@@ -201,19 +214,27 @@ fn expand_segments(
         }
         byte_count += copy.ciphertext.len();
         let decrypted = decrypt_item::<Segment>(step, &copy.ciphertext);
-        let Some((segment, is_authentic)) =
+        let Some((mut segment, is_authentic)) =
             decrypted.filter(|it| it.0.next_sequence == copy.next_sequence)
         else {
             continue;
         };
         next_sequence = next_sequence.max(segment.next_sequence);
+        // Unless the holder may have omitted a segment, a gap before a receipt is one of the lost history.
+        let mut gap_payees = std::mem::take(&mut segment.gap_payees);
+        if is_authentic && segment.first_sequence <= *contiguous_sequence {
+            *contiguous_sequence = segment.next_sequence.max(*contiguous_sequence);
+        } else {
+            gap_payees.clear();
+        }
         for receipt in segment.list_receipts(step.state()) {
+            let source = Source::Segment { may_follow_gap: gap_payees.contains(&receipt.payee) };
             let item = BackupItem {
                 payee: receipt.payee,
                 total_before: 0,
                 body: BackupBody::Saved(receipt),
             };
-            items.push(ReturnedItem { item, is_authentic, is_from_segment: true });
+            items.push(ReturnedItem { item, is_authentic, source });
         }
     }
     next_sequence

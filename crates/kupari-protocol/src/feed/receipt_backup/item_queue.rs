@@ -20,13 +20,21 @@ pub(super) struct ReturnedItem {
     pub item: BackupItem,
     /// Whether the present node key encrypted it.
     pub is_authentic: bool,
-    pub is_from_segment: bool,
+    pub source: Source,
+}
+
+pub(super) enum Source {
+    Copy,
+    /// `may_follow_gap`: the member had already given up any missing receipt before this one.
+    Segment {
+        may_follow_gap: bool,
+    },
 }
 
 impl ReturnedItem {
     pub fn decrypt(step: &Step, bytes: &[u8]) -> Option<Self> {
         let (item, is_authentic) = decrypt_item(step, bytes)?;
-        Some(Self { item, is_authentic, is_from_segment: false })
+        Some(Self { item, is_authentic, source: Source::Copy })
     }
 }
 
@@ -61,7 +69,8 @@ impl ItemQueue {
         self.holders.iter().any(|it| it.0 == holder)
     }
 
-    /// Removes the next items of one holder, and returns those that are needed. A saved receipt among them is valid.
+    /// Removes the next items of one holder, and returns those that are needed. A saved receipt among them is valid,
+    /// and its `total_before` is the coverage that it continues.
     pub fn take_items(
         &mut self,
         step: &Step,
@@ -72,7 +81,7 @@ impl ItemQueue {
         let (mut items, mut totals) = (Vec::new(), BTreeMap::new());
         for _ in 0..MAX_ITEM_COUNT {
             let next = queued.pop_front_if(|_| verifier.pairing_count() < end_count);
-            let Some(ReturnedItem { item, is_authentic, is_from_segment }) = next else { break };
+            let Some(ReturnedItem { item, is_authentic, source }) = next else { break };
             let BackupItem { payee, total_before, body } = item;
             if !step.membership.registry.is_payee(payee) {
                 continue;
@@ -88,14 +97,20 @@ impl ItemQueue {
             {
                 continue;
             }
-            if !is_from_segment {
-                items.push(BackupItem { payee, total_before, body: BackupBody::Saved(receipt) });
+            let Source::Segment { may_follow_gap } = source else {
+                for block in receipt.split_into_blocks() {
+                    let total_before = block.get_total_before().unwrap_or(total_before);
+                    items.push(BackupItem { payee, total_before, body: BackupBody::Saved(block) });
+                }
                 continue;
-            }
-            // Segments may exceed the memory, so a receipt after a gap is not kept.
+            };
+            // Segments may exceed the memory, so a receipt after any other gap is not kept.
             let total = totals.entry(payee).or_insert(coverage.total);
             for part in receipt.skip_payments(coverage.next_sequence) {
-                if part.get_total_before() == Some(*total) {
+                if part
+                    .get_total_before()
+                    .is_some_and(|it| it == *total || may_follow_gap && it > *total)
+                {
                     let amount = u64::try_from(part.compute_amount()).unwrap_or(u64::MAX);
                     let total_before = std::mem::replace(total, total.saturating_add(amount));
                     items.push(BackupItem { payee, total_before, body: BackupBody::Saved(part) });

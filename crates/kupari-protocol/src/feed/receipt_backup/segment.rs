@@ -1,5 +1,6 @@
 //! Consecutive saved batches of the member, in the form that its successors store.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -27,8 +28,12 @@ enum SegmentItem {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Segment {
+    /// The end of the segment that it continues.
+    pub first_sequence: u64,
     /// The sequence number after the last history entry that it covers.
     pub next_sequence: u64,
+    /// The payees of which the member had given up some receipts after an earlier loss of its disks.
+    pub gap_payees: BTreeSet<AccountId>,
     items: Vec<SegmentItem>,
     /// Encrypted separately.
     #[borsh(skip)]
@@ -60,6 +65,8 @@ pub(super) fn read_segment(
     let end_sequence = committed.state.find_unsaved_sequence().unwrap_or(u64::MAX);
     let starts = find_batches(history, member, from_sequence, MAX_ENTRY_COUNT)?;
     let mut segment = Segment {
+        first_sequence: from_sequence,
+        gap_payees: BTreeSet::new(),
         next_sequence: from_sequence,
         items: Vec::new(),
         invoice_lists: InvoiceLists::default(),
@@ -85,6 +92,15 @@ pub(super) fn read_segment(
         }
         if let Some(item) = create_item(&entry) {
             byte_count += get_encoded_size(&item);
+            let has_gap = |payee: &AccountId| committed.state.get_gap(Outgoing, *payee).is_some();
+            match &item {
+                SegmentItem::Sent(batch) => {
+                    segment.gap_payees.extend(batch.iter_rows().map(|row| row.0).filter(has_gap))
+                }
+                SegmentItem::Recovered(receipt) => {
+                    segment.gap_payees.extend(Some(receipt.payee).filter(has_gap))
+                }
+            }
             segment.items.push(item);
         }
     }
@@ -109,9 +125,7 @@ fn create_item(entry: &HistoryEntry) -> Option<SegmentItem> {
             let payments = batch.payments.iter().map(remove_private_fields).collect();
             Some(SegmentItem::Sent(SentBatch { payments, ..batch.clone() }))
         }
-        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _)
-            if receipt.remittances.is_some() =>
-        {
+        HistoryBody::Recovered(receipt) | HistoryBody::RecoveredWithFields(receipt, _) => {
             Some(SegmentItem::Recovered(receipt.clone()))
         }
         _ => None,

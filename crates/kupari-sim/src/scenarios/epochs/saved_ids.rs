@@ -1,6 +1,7 @@
 //! A payer that loses its disks gets its ids back although their payees and first holders no longer have them.
 
 use kupari_protocol::PeerMessage;
+use kupari_protocol::history::{HistoryStore, IdState};
 use kupari_protocol::message::FeedMessage;
 use kupari_types::AccountId;
 use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, OwnerAction};
@@ -135,4 +136,36 @@ fn id_of_a_withdrawal_survives_a_disk_loss_in_version_8() {
     simulation.ledger.server.set_supported_version(8);
     simulation.pay_and_wait(PAYER, simulation.membership.config.ledger_payee()).unwrap();
     simulation.wipe_payer_and_recover_ids().unwrap();
+}
+
+#[test]
+fn ids_after_a_lost_one_return_from_segments() -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.run_for(1_000)?;
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Feed(FeedMessage::AppendSegment(_)))
+    });
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.crash_member(PAYER);
+    simulation.restore_member(PAYEE, DiskImage::default())?;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.repeat_until("the lost range", |simulation| {
+        let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref().unwrap();
+        !process.node.get_committed_state().unrecovered().is_empty()
+    })?;
+    simulation.network.filter = None;
+    // The client confirms them, and they exceed the lost sum.
+    for _ in 0..3 {
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+    }
+    simulation.run_for(10_000)?;
+    simulation.crash_member(PAYEE);
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.run_for(20_000)?;
+    let host = simulation.get_hosts(PAYER)[0];
+    let history = simulation.hosts[host].process.as_mut().unwrap().node.history_mut();
+    for payment in simulation.groups[PAYER.index()].client.payments.iter().rev().take(3) {
+        assert_eq!(history.find_id_state(&payment.request.remittance.id).unwrap(), IdState::Used);
+    }
+    Ok(())
 }
