@@ -6,7 +6,7 @@ A model that wrote none of these changes checked them against today's code. They
 
 | Test | What had changed | Now |
 |---|---|---|
-| `seals/paused_payee_loses_sealed_ids` | It was deleted, because it could still lose ids. | Restored unchanged. |
+| `seals/paused_payee_loses_sealed_ids` | It was deleted, because it could still lose ids. | Restored with the same checks. |
 | Restores of the ledger | 37 scenarios were deleted with the merging of forks, most of them judged by their names. | Six that need no merging are restored: the three `known/reseal_*`, `known/second_restore_drops_backup_heads`, `known/restore_with_abstainer_blocks_seal` and `restore/spent_deposit_discarded`. They now empty the mirror too. Two cases show their bugs, and are known issues. |
 | `late_payers_converge_on_the_aggregator_that_serves_the_others` | It skipped 2 s. | It measures at once. It still accepts any one aggregator, because payers follow a substitute. |
 | `check_recovery` | Its client repeated failed submissions. | A failed submission fails the check. |

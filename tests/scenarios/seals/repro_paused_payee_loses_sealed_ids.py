@@ -64,7 +64,7 @@ def reproduce_bug():
                 payer.call_api("POST", f"/v1/payments/{payment_id}/confirm")
             return response.body.get("status") in PAID_STATUSES
 
-        if not wait_until(lambda: all([is_paid(payment_id) for payment_id in payees]), 60, 0.5):
+        if not wait_until(lambda: sum(map(is_paid, payees)) == len(payees), 60, 0.5):
             return f"these ids are not paid: {[payment_id for payment_id in payees if not is_paid(payment_id)]}"
         for index in PAYEE_INDEXES:
             expected = sorted(payment_id for payment_id, payee_index in payees.items() if payee_index == index)
