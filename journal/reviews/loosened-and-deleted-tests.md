@@ -40,7 +40,7 @@ A model that wrote none of these changes checked them against today's code. They
 | Test | Why it stays |
 |---|---|
 | The survivor of 300 members, the soak test, the deep models and the removal of each guard | They take from minutes on all cores to over an hour, and CI has 25 minutes. They were not run for this review. |
-| `fuzz_ledger_restore` | It was not restored, so no test restores the ledger repeatedly under load. |
+| `fuzz_ledger_restore` | It takes up to 150 s, so it was not restored, and no test restores the ledger repeatedly under load. Of two seeds, one held, and one found [a bug](../bugs/events-and-statements/late-member-keeps-discarded-statement.md) that now has its own scenario. |
 | `restore/seal_window_runs_during_lost_cut`, and five further cases of the restored scenarios | Each held once. They were left out for CI's time. |
 | The scenarios' client repeats any payment that gets `payee_closed` | A fix changes the client of every scenario. The simulator requires a closed payee for that answer. |
 | A lookup beside a damaged block needs one of eight ids | Fingerprints of 6 bits collide. A read of the whole entry would still fail it. |
