@@ -14,7 +14,8 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{BLOCK_DIGEST_HEADER, MAX_WAIT_MS};
 use kupari_types::ledger::{BlockId, LedgerSigned, LedgerView, Lineage, SignedView, UpdateQuery};
 use kupari_types::{
-    AccountId, HEAD_INDEX_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT, Membership,
+    AccountId, HEAD_INDEX_BYTES, MAX_KEY_HISTORY_BYTES, MAX_LIGHT_ACCOUNT_COUNT, MAX_MEMBER_COUNT,
+    Membership,
 };
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -29,8 +30,8 @@ use crate::producer::{EncodedUpdate, Shared};
 
 /// Above the size of a view of the largest committee and 200,000 light accounts.
 pub(super) const MAX_VIEW_BYTES: usize = 96 << 20;
-/// The same for a view without light accounts, after 100,000 starts of the ledger.
-const MAX_MEMBER_VIEW_BYTES: usize = 2 << 20;
+/// The same for a view without light accounts, after 100,000 starts of the ledger and every key replacement that it allows.
+const MAX_MEMBER_VIEW_BYTES: usize = (2 << 20) + MAX_KEY_HISTORY_BYTES;
 /// A larger answer shares its view among the responses, and keeps the lease of its heads.
 const MAX_COPIED_BYTES: usize = 64 << 10;
 const MAX_QUERY_BYTES: usize = HEAD_INDEX_BYTES * (MAX_MEMBER_COUNT + MAX_LIGHT_ACCOUNT_COUNT) + 64;
@@ -197,4 +198,42 @@ pub(super) async fn read_view(
     signed.and_then(|signed| signed.verify(membership)).ok_or_else(|| {
         ApiError::InvalidRequest("body is not a view that this ledger signed".to_owned())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{
+        AccountId, Digest, KeyChange, MAX_KEY_VERSION, MAX_WRAPPED_SECRET_COUNT, NodeKeys,
+    };
+
+    use super::*;
+    use crate::http::capacity::Capacity;
+
+    /// A ledger that has lost the roster takes a member with a replaced key for an outsider.
+    #[tokio::test]
+    async fn view_with_the_longest_key_history_is_read_from_an_unknown_key() {
+        let TestNetwork { membership, keys, ledger_keys, .. } = TestNetwork::new(4, 0);
+        let (record, secrets) = (
+            membership.registry.get_record(AccountId(0)),
+            vec![Digest::default(); MAX_WRAPPED_SECRET_COUNT],
+        );
+        let node_keys = NodeKeys::new(record, keys[0].as_ref(), secrets);
+        let mut view = LedgerView::from_genesis(&membership);
+        let roster = Arc::make_mut(&mut Arc::make_mut(&mut view.governance).roster);
+        for index in 0..MAX_MEMBER_COUNT * MAX_KEY_VERSION as usize {
+            for keys in [None, Some(node_keys.clone())] {
+                let account = AccountId((index % MAX_MEMBER_COUNT) as u32);
+                roster.change_key(KeyChange { account, generation: 1, epoch: 1, keys });
+            }
+        }
+        let body = encode(&LedgerSigned::sign(&membership, ledger_keys.as_ref(), view));
+        let upload = Upload::new(&Capacity::new(MAX_VIEW_BYTES), Reader(None));
+        assert_eq!(
+            read_view(&membership, upload, body.into()).await.err().map(|it| it.to_string()),
+            None
+        );
+    }
 }
