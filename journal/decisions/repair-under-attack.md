@@ -51,7 +51,7 @@ A slow primary sends few bundles, so it does not look like a censor.
 
 A hidden certificate needs f + 1 honest endorsers, who pace unexpected aggregators. So the number of hidden certificates per second does not grow with the number of payers, and one update repairs all of them.
 Their size does: beyond 16 KiB the aggregator's small answer is empty, and a parent that only the aggregator knows spreads through the slower unlimited requests. A member that cannot expand
-a bundle still cannot sign its reduction, and a reduction omits at most f payers without proof. That case has no scenario yet.
+a bundle still cannot sign its reduction, and a reduction omits at most f payers without proof. The first of these and the false refusal were [fixed later](../bugs/seals-and-fraud/false-refusal-and-unexpandable-reduction.md).
 
 ## The second design
 

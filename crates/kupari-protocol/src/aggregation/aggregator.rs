@@ -377,6 +377,7 @@ impl Aggregator {
     fn advance_round(&mut self, step: &mut Step, pacemaker: &Pacemaker, index: usize) {
         let round = &mut self.rounds[index];
         let Some(mut deadline_ms) = round.deadline_ms else { return };
+        round.prove_doubted_payers(step);
         let is_blocked = round.is_blocked_by_objections(step);
         if is_blocked {
             deadline_ms = deadline_ms.min(step.now_ms() + pacemaker.get_round_ms());
@@ -387,6 +388,10 @@ impl Aggregator {
             return;
         }
         round.deadline_ms = None;
+        // Their next refusal counts, unless a late certificate comes first.
+        for payer in round.doubted_payers.iter().filter(|_| is_late) {
+            self.certified_indexes.remove(&payer);
+        }
         tracing::debug!(
             is_late,
             is_blocked,
@@ -413,7 +418,7 @@ impl Aggregator {
         let reduced = bundle.omit_payers(&omitted_payers);
         let mut origin = round.origin.clone();
         let (is_reduction, is_reducible) = (origin.reduction_count > 0, !omitted.is_empty());
-        // An objector that could not restore the whole bundle cannot reduce it, but takes a new one.
+        // An objector that has not decoded the bundle cannot reduce it, but takes a new one.
         if is_late && is_reduction || is_reducible && origin.reduction_count == MAX_REDUCTION_COUNT
         {
             self.queue.requeue_batches(&reduced.batches);

@@ -106,6 +106,19 @@ impl Endorser {
         ));
     }
 
+    /// Takes a `bundle` that the member has expanded without a notice to compare it with. It is invalid if a payer has had
+    /// the member lock another parent, so its `aggregator` is not blamed for that.
+    pub fn handle_unconfirmed_bundle(
+        &mut self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        aggregator: AccountId,
+        bundle: WellFormedBundle,
+    ) {
+        self.handle_bundle(step, pacemaker, aggregator, bundle, step.now_ms());
+        self.bundles.last_mut().expect("only older bundles are evicted").is_unconfirmed = true;
+    }
+
     fn hold_bundle(&mut self, new: HeldBundle) {
         let (aggregator, root) = (new.aggregator, new.tree.root());
         self.bundles.retain(|held| held.aggregator != aggregator || held.tree.root() != root);
@@ -135,8 +148,9 @@ impl Endorser {
     pub fn apply_reductions(&mut self, step: &mut Step, chain: &mut Chain, pacemaker: &Pacemaker) {
         for reduction in std::mem::take(&mut self.reductions) {
             let Reduction { aggregator, root, received_ms, .. } = reduction;
-            let is_whole =
-                |it: &&mut HeldBundle| it.aggregator == aggregator && it.tree.root() == root;
+            let is_whole = |it: &&mut HeldBundle| {
+                it.aggregator == aggregator && it.tree.root() == root && !it.is_unconfirmed
+            };
             let Some(whole) = self.bundles.iter_mut().find(is_whole) else {
                 let is_recent = step.now_ms() < received_ms + pacemaker.get_timeout_ms();
                 self.reductions.extend(is_recent.then_some(reduction));
@@ -317,7 +331,9 @@ impl Endorser {
         if is_expected && held.examined_ms.is_none() {
             step.stage_times.add_time("reception", now_ms - held.received_ms);
         }
-        if let Err(InvalidData(reason)) = held.examine(step, chain, is_expected) {
+        if let Err(InvalidData(reason)) = held.examine(step, chain, is_expected)
+            && !held.is_unconfirmed
+        {
             step.ban(held.aggregator, reason);
         }
         let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;

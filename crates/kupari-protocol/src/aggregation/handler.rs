@@ -167,7 +167,12 @@ impl Aggregation {
                 self.aggregator.handle_refusal(step, chain, from, &root, objections)?;
             }
             AggregationMessage::Reduce { root, omitted } => {
-                self.endorser.handle_reduction(step, from, root, omitted)?;
+                self.endorser.handle_reduction(step, from, root, omitted.clone())?;
+                if let Some(bundle) =
+                    self.relay.expand_reduction(step, &chain.recent, (from, root), &omitted)
+                {
+                    self.endorser.handle_unconfirmed_bundle(step, &self.pacemaker, from, bundle);
+                }
             }
             AggregationMessage::Defer { root, payers } => {
                 self.aggregator.handle_deferral(from, &root, &payers)

@@ -56,8 +56,8 @@ use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{
-    AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, RelayTask, Shard, ShardLayout,
-    SignedNotice,
+    AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, Objection, RelayTask, Shard,
+    ShardLayout, SignedNotice,
 };
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -449,6 +449,21 @@ impl Relay {
     /// Returns a bundle that has been restored from its shards, for [`Relay::take_announced`].
     pub fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Arc<Bundle>> {
         self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(step, recent)).map(Arc::new)
+    }
+
+    /// Returns the reduction of the bundle `root` of `aggregator`, if the `omitted` payers keep that from being restored.
+    pub fn expand_reduction(
+        &mut self,
+        step: &Step,
+        recent: &RecentBatches,
+        (aggregator, root): (AccountId, Digest),
+        omitted: &[Objection],
+    ) -> Option<WellFormedBundle> {
+        let is_reduced =
+            |it: &&mut Announced| (it.aggregator, it.notice.root) == (aggregator, root);
+        let announced = self.awaited.iter_mut().find(is_reduced)?;
+        let omitted = omitted.iter().map(|objection| objection.payer).collect();
+        WellFormedBundle::new(step, announced.expand_reduction(step, recent, &omitted)?.into()).ok()
     }
 
     /// Keeps `certificate` if its bundle is still on the way. Returns whether it did.

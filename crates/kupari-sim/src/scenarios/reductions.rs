@@ -10,6 +10,7 @@ use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{AccountId, Batch};
 
 use super::{create_config, start_network};
+use crate::Config;
 use crate::byzantine::Behavior;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_membership};
@@ -19,7 +20,10 @@ const BYZANTINE_COUNT: usize = 5;
 
 /// Returns the honest members in the order of the ranking, which never rotates, and the silent ones.
 fn start_attack() -> Outcome<(Simulation, Vec<AccountId>, Vec<AccountId>)> {
-    let mut config = create_config(MEMBER_COUNT, 0);
+    start_attack_with(create_config(MEMBER_COUNT, 0))
+}
+
+fn start_attack_with(mut config: Config) -> Outcome<(Simulation, Vec<AccountId>, Vec<AccountId>)> {
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     let mut honest_members = rank_aggregators(&create_membership(&config));
@@ -130,5 +134,46 @@ fn objector_locks_the_other_payers_and_endorses_no_reduction_that_keeps_the_conf
         let root = whole.omit_payers(&[payer].into_iter().collect()).build_tree().root();
         assert_eq!(simulation.checker.get_honest_endorsers(&root).contains(witness), is_expected);
     }
+    Ok(())
+}
+
+#[test]
+fn member_that_cannot_expand_a_bundle_signs_its_reduction() -> Outcome {
+    let mut config = create_config(MEMBER_COUNT, 0);
+    config.tuning.max_direct_bytes = 0;
+    let (mut simulation, honest_members, hostile_members) = start_attack_with(config)?;
+    let (aggregator, payer) = (honest_members[0], hostile_members[0]);
+    let (&witness, others) = honest_members.split_last().unwrap();
+    let roots = Rc::new(RefCell::new([BTreeSet::new(), BTreeSet::new()]));
+    let recorded = roots.clone();
+    // No repair shows the witness the parent of the payer's batch.
+    simulation.set_filter(move |from, to, message| {
+        let [announced, certified] = &mut *recorded.borrow_mut();
+        match message {
+            PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)) => {
+                announced.insert(notice.root);
+            }
+            PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, .. })
+                if from == aggregator =>
+            {
+                certified.insert(certificate.root);
+            }
+            PeerMessage::CatchUp(_) => return to != witness,
+            _ => {}
+        }
+        true
+    });
+    let parent = simulation.create_batch(&simulation.checker.chains.cut().clone(), payer, &[]);
+    let bundle = simulation.propose_bundle(payer, vec![parent], others);
+    simulation.run_for(50)?;
+    let certificate = simulation.create_certificate(&bundle).unwrap();
+    let message = AggregationMessage::Certificate { certificate, time_ms: 0 }.into();
+    simulation.send_as_member(payer, others, message);
+    simulation.run_for(50)?;
+    let child = simulation.create_batch(&simulation.checker.chains.cut().clone(), payer, &[]);
+    simulation.count_delayed_payments(others, &[child])?;
+    simulation.run_for(2_000)?;
+    let [announced, certified] = &*roots.borrow();
+    assert!(!certified.is_subset(announced), "no reduction has got a certificate");
     Ok(())
 }

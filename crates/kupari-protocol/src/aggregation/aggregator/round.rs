@@ -30,8 +30,10 @@ pub(super) struct BundleRound {
     pub deadline_ms: Option<u64>,
     pub shares: ShareCollector,
     /// The payers whose heads this aggregator has certified, and so has shown to everybody. A deferral
-    /// of one of them is false, or ends with a repair. A refusal still counts, because a member may abstain.
+    /// of one of them is false, or ends with a repair.
     vouched_payers: AccountSet,
+    /// Those of them that a member has refused without a proof or a likely reason.
+    pub doubted_payers: AccountSet,
     /// By member, the payers whose batches it has said that it cannot endorse.
     objected_payers: BTreeMap<AccountId, AccountSet>,
     refusers: MemberSet,
@@ -67,6 +69,7 @@ impl BundleRound {
             deadline_ms: Some(deadline_ms),
             shares: ShareCollector::default(),
             vouched_payers,
+            doubted_payers: AccountSet::default(),
             objected_payers: BTreeMap::new(),
             refusers: MemberSet::default(),
             refusal_counts: BTreeMap::new(),
@@ -107,6 +110,18 @@ impl BundleRound {
             && share_count + self.iter_objections().filter(counts).count() >= quorum_size
     }
 
+    /// Takes the proofs that have arrived since a payer's refusal was doubted: a later head, or a seal.
+    pub fn prove_doubted_payers(&mut self, step: &Step) {
+        for batch in self.doubted_payers.iter().filter_map(|payer| self.bundle.find_batch(payer)) {
+            let header = batch.header();
+            if step.is_applied(batch)
+                || step.state().ledger().get_account(header.payer).generation > header.generation()
+            {
+                self.proven_payers.entry(header.payer).or_default();
+            }
+        }
+    }
+
     /// Counts the `objections` of one member, and checks their proofs.
     pub fn handle_refusal(
         &mut self,
@@ -119,7 +134,17 @@ impl BundleRound {
         if !self.refusers.insert(from) {
             return Ok(());
         }
-        self.note_objection(from, objections.iter().map(|objection| objection.payer));
+        // A member may abstain on an idle light account, and on a payer that has yet to name the requested block.
+        let is_doubtful = |payer: &AccountId| {
+            self.vouched_payers.contains(*payer)
+                && !payer.is_light()
+                && chain.named_blocks.get_target_height()
+                    <= step.state().cut().get_block_height(*payer)
+        };
+        let (doubted, credible): (Vec<_>, Vec<_>) =
+            objections.iter().map(|objection| objection.payer).partition(is_doubtful);
+        doubted.into_iter().for_each(|payer| _ = self.doubted_payers.insert(payer));
+        self.note_objection(from, credible.into_iter());
         for Objection { payer, conflict } in objections {
             let batch =
                 self.bundle.find_batch(payer).ok_or(InvalidData("objection to no batch"))?;

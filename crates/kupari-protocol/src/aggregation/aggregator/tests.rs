@@ -79,6 +79,41 @@ fn unproven_objection_reduces_a_bundle_only_once_it_has_blocked_the_quorum_for_a
 }
 
 #[test]
+fn false_refusal_of_a_payer_with_a_certified_head_excludes_it_only_after_a_second_failed_round() {
+    let network = TestNetwork::new(4, 10);
+    let [own_payer, objector, payer, signer] = [0, 1, 2, 3].map(AccountId);
+    let mut step = Step::from_test_network(&network);
+    let (pacemaker, mut aggregator) = (Pacemaker::new(&step.tuning, 4), Aggregator::new(&step));
+    let (chain, ranking) = (&mut Chain::from_test_step(&step), Ranking::new(&network.membership));
+    let batches = vec![Arc::new(network.create_batch(step.state().cut(), payer, &[]))];
+    aggregator.certified_indexes.insert(payer, 0);
+    for expected in [false, true] {
+        aggregator.start_round(
+            &mut step,
+            &pacemaker,
+            Bundle { batches: batches.clone() }.into(),
+            None,
+        );
+        let (root, objections) =
+            (aggregator.rounds[0].root, vec![Objection { payer, conflict: None }]);
+        aggregator.handle_refusal(&mut step, chain, objector, &root, objections).unwrap();
+        for member in [own_payer, signer] {
+            aggregator.handle_endorsement(
+                &mut step,
+                &ranking,
+                member,
+                &root,
+                0,
+                Endorsement([0; 48]),
+            );
+        }
+        step.now.monotonic_ms += pacemaker.get_timeout_ms();
+        aggregator.advance_round(&mut step, &pacemaker, 0);
+        assert_eq!(aggregator.suspects.is_excluded(payer, step.now_ms()), expected);
+    }
+}
+
+#[test]
 fn submission_without_its_parent_causes_no_request_once_the_cut_has_that() {
     let (network, payer) = (TestNetwork::new(4, 10), AccountId(1));
     let mut step = Step::from_test_network(&network);

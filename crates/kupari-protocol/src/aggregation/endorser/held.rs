@@ -50,6 +50,8 @@ pub(super) struct HeldBundle {
     pub is_first_reduction: bool,
     /// Whether a task has started to verify the signatures since the last examination.
     pub has_verification_task: bool,
+    /// Whether the bundle may differ from its aggregator's.
+    pub is_unconfirmed: bool,
 }
 
 impl HeldBundle {
@@ -72,6 +74,7 @@ impl HeldBundle {
             remaining_reduction_count: MAX_REDUCTION_COUNT,
             is_first_reduction: false,
             has_verification_task: false,
+            is_unconfirmed: false,
         }
     }
 

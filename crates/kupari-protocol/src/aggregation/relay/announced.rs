@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::{decode, decode_varint, encode, encode_varint};
 use kupari_types::{
-    AccountId, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS, MemberSet, RateLimit,
+    AccountId, AccountSet, Batch, Certificate, CompactBatch, MAX_LOCKED_HEADERS, MemberSet,
+    RateLimit,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -43,7 +44,7 @@ const MIN_SHARD_WAIT_MS: u64 = 600;
 const MAX_SHARD_WAIT_MS: u64 = 3_000;
 
 /// A batch's index, and the fields that do not follow from the payer's previous batch.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct IndexedBatch(
     #[borsh(serialize_with = "encode_varint", deserialize_with = "decode_varint")] u64,
     CompactBatch,
@@ -98,6 +99,7 @@ pub(crate) struct Announced {
     pub(super) has_complained: bool,
     /// When the aggregator is told which predecessors the cut still lacks. `None` afterwards.
     deferral_ms: Option<u64>,
+    has_expanded_reduction: bool,
 }
 
 /// Returns the bytes from which the shards of `bundle` are made.
@@ -197,6 +199,7 @@ impl Announced {
             complaint_ms: Some(notice_ms + pacemaker.get_timeout_ms()),
             has_complained: false,
             deferral_ms: Some(notice_ms + pacemaker.get_deferral_delay_ms()),
+            has_expanded_reduction: false,
             notice,
         }
     }
@@ -264,6 +267,27 @@ impl Announced {
             false => Progress::Fetching,
         };
         bundle
+    }
+
+    /// Returns the decoded bundle without the `omitted` payers, if only their predecessors are missing. The notice cannot
+    /// confirm the result. Each notice gets one such expansion, so its sender causes at most twice the work that it is charged.
+    pub(super) fn expand_reduction(
+        &mut self,
+        step: &Step,
+        recent: &RecentBatches,
+        omitted: &AccountSet,
+    ) -> Option<Bundle> {
+        let Progress::Compact { batches, .. } = &self.progress else { return None };
+        if !self.is_expected || self.has_expanded_reduction {
+            return None;
+        }
+        let missing_heads = list_missing_heads(step, batches)?;
+        if missing_heads.is_empty() || missing_heads.iter().any(|it| !omitted.contains(it.0)) {
+            return None;
+        }
+        self.has_expanded_reduction = true;
+        let kept = batches.iter().filter(|it| !omitted.contains(it.1.payer()));
+        expand_bundle(step, recent, &kept.cloned().collect())
     }
 
     /// Repairs the bundle as far as that is due. Returns whether it is still of use.
@@ -420,6 +444,35 @@ mod tests {
     use super::super::shards::create_shards;
     use super::*;
     use crate::chain::Chain;
+
+    #[test]
+    fn bundle_with_an_unknown_parent_is_expanded_without_the_omitted_payers() {
+        let (network, payers) = (TestNetwork::new(4, 0), [1, 2].map(AccountId));
+        let step = Step::from_test_network(&network);
+        let (recent, pacemaker) =
+            (Chain::from_test_step(&step).recent, Pacemaker::new(&step.tuning, 4));
+        let batches = payers.map(|payer| network.create_batch(step.state().cut(), payer, &[]));
+        let compact = [0, 1].map(|it| IndexedBatch(1 + it as u64, CompactBatch::new(&batches[it])));
+        let (layout, shards) = create_shards(&encode(&Vec::from(compact)), 1, 2);
+        let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
+        let notice = Arc::new(BundleNotice { root: digest, digest, layout, sequence: 0 });
+        let mut announced = Announced::new(
+            &step,
+            &pacemaker,
+            &Topology::new(4),
+            payers[0],
+            true,
+            notice,
+            collector,
+        );
+        announced.add_shard(&shards[0].clone().into());
+        assert_eq!(announced.take_decoded(&step, &recent), None);
+        let expected = Bundle { batches: vec![batches[0].clone().into()] };
+        for (omitted, expected) in [(0, None), (1, Some(expected)), (1, None)] {
+            let omitted = AccountSet::from_iter([payers[omitted]]);
+            assert_eq!(announced.expand_reduction(&step, &recent, &omitted), expected);
+        }
+    }
 
     #[test]
     fn expansion_waits_for_the_cut_and_is_attempted_once() {
