@@ -11,7 +11,7 @@ and showed its lock, nobody had the second signature.
 to its history, and each payer's next 17 while such a link is missing. A new leader does the latter too. Above 16 members, each keeps a header with a probability of 16 / n, drawn locally.
 The entry is the one for released locks, so it needs no new format, and the audit already searches it.
 
-**What remains.** Dishonest members can keep passing certificates to a member that is cut off from all honest ones, and fork more than a window later. The fork can then be at any index, so a
+**What remained,** until [a later change](relayed-member-hides-double-spend.md). Dishonest members can keep passing certificates to a member that is cut off from all honest ones, and fork more than a window later. The fork can then be at any index, so a
 proof needs every header. Three ways were considered and not built:
 
 | Option | Why not |
@@ -25,4 +25,4 @@ Only one of the two payments is ever saved.
 **Cost.** By calculation, about 350 bytes of history per kept header. An ended link costs each of 300 members at most about 200 KB, and each of 16 at most 2.5 MB, written 32 headers at a time.
 A member whose link flaps can make the others keep their share of every header.
 
-**Tests.** `seals/restarts_hide_double_spend`, `applied_header_goes_to_the_history_only_around_the_end_of_a_link`. With `--power-loss --relayed`, the scenario is an expected failure.
+**Tests.** `seals/restarts_hide_double_spend`, `applied_header_goes_to_the_history_once_if_a_link_ends_or_is_missing`.

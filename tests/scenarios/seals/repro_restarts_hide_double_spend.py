@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --power-loss
-# open: --power-loss --relayed
+# fixed: --power-loss --relayed
 """A double spender keeps its bond if its saved batch pays no honest member, and every member that applied it restarts.
 
 Members 5 and 6 of 7 are Byzantine. Member 5 signs two payments to member 6 at one index. Member 4 locks one and stops. The others apply

@@ -7,6 +7,7 @@ use crate::Effect;
 use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
 use crate::chain::kept_headers::keep_recent_headers;
+use crate::chain::recent::RecentBatches;
 use crate::chain::rules::endorse_bundle;
 use crate::history::{HistoryBody, HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
 use crate::message::{CatchUpMessage, PeerMessage};
@@ -109,30 +110,64 @@ impl Fixture {
     }
 }
 
-#[test]
-fn applied_header_goes_to_the_history_only_around_the_end_of_a_link() {
-    let mut fixture = Fixture::new();
-    let apply_payments = |fixture: &mut Fixture, count| {
+impl Fixture {
+    /// Applies `count` batches that pay another member, one per second. Returns how many headers that queues for the history.
+    fn count_kept_headers(&mut self, count: usize, ends_link: bool) -> usize {
+        let queued_count = self.chain.kept_headers.count_queued();
         for _ in 0..count {
-            let batch = Arc::new(fixture.network.pay(&mut fixture.payer_cut, PAYER, &[(PEER, 1)]));
-            let head = fixture.payer_cut.get_head(PAYER).unwrap().clone();
-            _ = apply_certified(
-                &mut fixture.step,
-                &mut fixture.chain,
-                Vec::new(),
-                vec![(batch, head)],
-            )
-            .unwrap();
+            self.step.now.monotonic_ms += 1_000;
+            let batch = Arc::new(self.network.pay(&mut self.payer_cut, PAYER, &[(PEER, 1)]));
+            let batches = vec![(batch, self.payer_cut.get_head(PAYER).unwrap().clone())];
+            _ = apply_certified(&mut self.step, &mut self.chain, Vec::new(), batches).unwrap();
         }
-        fixture.chain.kept_headers.count_queued()
-    };
-    assert_eq!(apply_payments(&mut fixture, 3), 0);
+        if ends_link {
+            keep_recent_headers(&mut self.step, &mut self.chain, PEER);
+        }
+        self.chain.kept_headers.count_queued() - queued_count
+    }
+}
+
+#[test]
+fn applied_header_goes_to_the_history_once_if_a_link_ends_or_is_missing() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.count_kept_headers(3, false), 0);
     fixture.step.peers.set_connected(PEER, false);
-    keep_recent_headers(&mut fixture.step, &mut fixture.chain, PEER);
-    assert_eq!(apply_payments(&mut fixture, 0), 3);
-    assert_eq!(apply_payments(&mut fixture, 30), 3 + MAX_LOCKED_HEADERS + 1);
-    keep_recent_headers(&mut fixture.step, &mut fixture.chain, PEER);
-    assert_eq!(apply_payments(&mut fixture, 0), 33);
+    assert_eq!(fixture.count_kept_headers(0, true), 3);
+    assert_eq!(fixture.count_kept_headers(200, false), 200);
+    assert_eq!(fixture.count_kept_headers(0, true), 0);
+    fixture.step.peers.set_connected(PEER, true);
+    assert_eq!(fixture.count_kept_headers(3, false), 0);
+}
+
+#[test]
+fn peer_that_keeps_closing_its_link_adds_ever_fewer_headers_and_hides_none_from_another() {
+    let mut fixture = Fixture::new();
+    (0..10_000).for_each(|_| _ = fixture.count_kept_headers(0, true));
+    let mut kept_count = 0;
+    for _ in 0..100 {
+        fixture.chain.recent = RecentBatches::new(4, usize::MAX / 8);
+        kept_count += fixture.count_kept_headers(1, true);
+    }
+    assert!(kept_count < 10, "100 ends of a link have added {kept_count} headers");
+    let queued_count = fixture.chain.kept_headers.count_queued();
+    fixture.count_kept_headers(5, true);
+    keep_recent_headers(&mut fixture.step, &mut fixture.chain, AccountId(2));
+    assert!(fixture.chain.kept_headers.count_queued() >= queued_count + 5);
+}
+
+/// A known issue: the history cannot take every header for as long as a member is away.
+#[test]
+#[should_panic(expected = "of 50 headers are kept")]
+fn every_header_is_kept_for_a_member_that_is_cut_off_for_hours() {
+    let mut fixture = Fixture::new();
+    fixture.step.peers.set_connected(PEER, false);
+    fixture.count_kept_headers(20, true);
+    for _ in 0..4 * 3_600 {
+        fixture.step.now.monotonic_ms += 1_000;
+        fixture.chain.kept_headers.add_batches(&mut fixture.step, &fixture.chain.recent, &[]);
+    }
+    let kept_count = fixture.count_kept_headers(50, false);
+    assert!(kept_count == 50, "{kept_count} of 50 headers are kept");
 }
 
 #[test]
