@@ -16,8 +16,10 @@ def reproduce_fault():
         MEMBER_COUNT, BYZANTINE_COUNT, ["--block-interval", "1s", "--replicas", "1", "--deposit", str(DEPOSIT)]
     ) as cluster:
         closer = cluster.members[0][0]
-        heads = {member: cluster.open_chain(member, is_legacy=True) for member in cluster.byzantine_members}
+        # Without member 1 the others are no quorum, so they neither finish nor spread a lock before it is in place.
         cluster.send_command("set_endorsing", value=False)
+        cluster.partition_members([1], [member for member in cluster.honest_members if member != 1])
+        heads = {member: cluster.open_chain(member, is_legacy=True) for member in cluster.byzantine_members}
         for member, head in {} if IS_CONTROL else heads.items():
             # Member 1 locks a conflicting skip, so that the honest members cannot certify the batches themselves.
             cluster.certify_batch(member, head, [], [1])
@@ -27,6 +29,8 @@ def reproduce_fault():
                 head = cluster.certify_batch(
                     member, head, payments, [endorser for endorser in cluster.honest_members if endorser != 1]
                 )
+        cluster.partition_members()
+        require_value(cluster.wait_until_ready(cluster.nodes, 60), "member 1 is connected again")
         print_log("the locks are in place")
         with run_script(cluster, cluster.byzantine_members, {"fill_checkpoint_lane": {}}, "--ledger-only") as spammer:
             cluster.wait_for_next_block()
