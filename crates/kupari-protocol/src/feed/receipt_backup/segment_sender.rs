@@ -49,6 +49,8 @@ struct Progress {
     debt_ms: u64,
     next_send_ms: u64,
     refusal_count: u32,
+    /// The messages that have no answer yet. Some may be lost.
+    unanswered_count: u32,
     /// Whether the copy has every batch in the history.
     is_current: bool,
 }
@@ -80,16 +82,21 @@ impl SegmentSender {
     }
 
     pub fn handle_ack(&mut self, step: &mut Step, holder: AccountId, end_sequence: u64) {
-        let Some(progress) = self.holders.get_mut(&holder).filter(|it| it.end_sequence.is_none())
-        else {
+        let Some(progress) = self.holders.get_mut(&holder) else { return };
+        progress.unanswered_count = progress.unanswered_count.saturating_sub(1);
+        // After a timeout on a slow link, the answer to the question for the end precedes that to the next segment.
+        if progress.end_sequence.is_some() {
             return;
-        };
+        } else if progress.unanswered_count > 0 && end_sequence < progress.sent_sequence {
+            return progress.back_off(progress.next_send_ms);
+        }
+        progress.unanswered_count =
+            progress.unanswered_count.min(u32::from(progress.sent_sequence == 0));
         progress.end_sequence = Some(end_sequence);
         if end_sequence >= std::mem::take(&mut progress.sent_sequence) {
             (progress.next_send_ms, progress.refusal_count) = (progress.ready_ms, 0);
         } else {
-            progress.next_send_ms = step.now_ms() + (RETRY_INTERVAL_MS << progress.refusal_count);
-            progress.refusal_count = MAX_BACKOFF_EXPONENT.min(progress.refusal_count + 1);
+            progress.back_off(step.now_ms());
         }
         self.next_scan_ms = self.next_scan_ms.min(progress.next_send_ms);
     }
@@ -145,6 +152,12 @@ impl SegmentSender {
 }
 
 impl Progress {
+    /// Postpones the next message beyond `start_ms`, each time for twice as long.
+    fn back_off(&mut self, start_ms: u64) {
+        self.next_send_ms = start_ms + (RETRY_INTERVAL_MS << self.refusal_count);
+        self.refusal_count = MAX_BACKOFF_EXPONENT.min(self.refusal_count + 1);
+    }
+
     /// Without a `segment`, asks for the end of the copy.
     fn send_segment(
         &mut self,
@@ -155,7 +168,8 @@ impl Progress {
     ) {
         let ((segment, has_more), now_ms) = (segment.unzip(), step.now_ms());
         let factor = if is_busy { BUSY_FACTOR } else { 1 };
-        self.end_sequence = None;
+        (self.end_sequence, self.unanswered_count) =
+            (None, self.unanswered_count.saturating_add(1));
         self.sent_sequence = segment.as_ref().map_or(0, |it| it.next_sequence);
         self.ready_ms = match has_more {
             None => now_ms,
@@ -200,4 +214,43 @@ fn create_segment(
         Ok(SegmentRead::End) => Err(true),
         Ok(SegmentRead::Pending) | Err(_) => Err(false),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn late_answer_to_an_earlier_message_does_not_repeat_a_segment() {
+        let (step, holder) = (&mut Step::from_test_network(&TestNetwork::new(4, 0)), AccountId(1));
+        let mut sender = SegmentSender::default();
+        let send_segment = |sender: &mut SegmentSender, step: &mut Step, end: Option<u64>| {
+            let ciphertext = Default::default();
+            let segment = end.map(|next_sequence| {
+                (
+                    EncryptedSegment {
+                        first_sequence: next_sequence - 10,
+                        next_sequence,
+                        ciphertext,
+                        invoice_lists: None,
+                    },
+                    true,
+                )
+            });
+            sender.holders.entry(holder).or_default().send_segment(step, false, holder, segment);
+        };
+        send_segment(&mut sender, step, Some(10));
+        send_segment(&mut sender, step, None);
+        sender.handle_ack(step, holder, 10);
+        send_segment(&mut sender, step, Some(20));
+        for (end_sequence, expected) in [(10, None), (20, Some(20))] {
+            sender.handle_ack(step, holder, end_sequence);
+            assert_eq!(sender.holders[&holder].end_sequence, expected);
+        }
+        send_segment(&mut sender, step, Some(30));
+        sender.handle_ack(step, holder, 0);
+        assert_eq!(sender.holders[&holder].end_sequence, Some(0), "the holder has lost its copy");
+    }
 }
