@@ -8,6 +8,9 @@
 
 **Fix.** The node keeps the roster of the restored chain's latest signed view, which it may not follow. For one closing window, it counts a witness that is in that committee with the same key.
 
-**Cost.** Such a node takes over only once the restored ledger runs, and not during the restore.
+The first version also kept whole pairs from starting during the restore. They were then ready about six blocks later, and `known/backup_seal_ends_by_quorum` missed a closing window under load.
+So during a restore the witnesses count while the two nodes are connected.
+
+**Cost.** Such a node without its sibling takes over only once the restored ledger runs.
 
 **Test.** `stale_node_does_not_take_over_through_unbonded_keys_after_a_restore_of_the_ledger`.

@@ -104,6 +104,7 @@ impl<H: HistoryStore> Node<H> {
     ///
     /// After the loss of both copies of the ledger, the node cannot replace a discarded view by itself. It must
     /// lead, or else the pairs that need it as a witness never start. So a recent block of the restored chain counts too.
+    /// A running restore has no block yet. The witnesses then count if both nodes take part, so that neither is passed over.
     fn may_be_unbonded(&self, witness: AccountId) -> bool {
         let parameters = self.membership.config.genesis().parameters;
         let window_ms =
@@ -118,6 +119,11 @@ impl<H: HistoryStore> Node<H> {
         self.get_latest_ledger_view().height > 0
             && self.get_block_age_ms() >= window_ms
             && !self.ledger_health.restored_membership.as_ref().is_some_and(is_restored_endorser)
+            && !(self.ledger_health.is_restore_pending && self.has_all_sibling_links())
+    }
+
+    fn has_all_sibling_links(&self) -> bool {
+        self.list_siblings().iter().all(|it| self.linked_siblings.contains(it))
     }
 
     pub(super) fn handle_witness_message(&mut self, from: ReplicaId, message: WitnessMessage) {
@@ -229,7 +235,7 @@ impl<H: HistoryStore> Node<H> {
             )
         };
         if let Some(request) = self.replica.get_witness_request()
-            && self.list_siblings().iter().all(|it| self.linked_siblings.contains(it))
+            && self.has_all_sibling_links()
             && is_final()
         {
             let quorum = WitnessQuorum {

@@ -97,7 +97,7 @@ fn check_takeover_through_unbonded_keys(is_view_discarded: bool) -> Outcome {
         if is_view_discarded {
             let id = simulation.hosts[stale_node].process.as_ref().expect("the node runs").id;
             let discarding = LedgerLinkEvent::ViewDiscarded(simulation.membership.roster().clone());
-            for event in [discarding, LedgerLinkEvent::CutRequired] {
+            for event in [LedgerLinkEvent::Restoring, discarding, LedgerLinkEvent::CutRequired] {
                 simulation.deliver_input(id, Input::LedgerLink(event));
             }
         }
