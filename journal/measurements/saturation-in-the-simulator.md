@@ -31,5 +31,5 @@ Neither was kept.
 |---|---|
 | A pair left a batch unanswered while firms joined | It was a [permanent stop](../bugs/membership/admission-stops-new-leader.md), and is fixed. |
 | Repeated queries queue duplicate pages | The send scheduler drops them: `repeated_repair_is_dropped_while_its_original_is_being_sent`. |
-| Bursts, 60,000 payments/s and more | They are ten times the design load, and now among the limits. |
+| Bursts of ten times the design load | Payments stay under 2 s, so they are among the limits. |
 | A false congested site | Payments stay under 2 s, so it is among the limits. |
