@@ -7,10 +7,12 @@ Before the freeze, a thief could replace the stored cancellations without a trac
 
 **Cause.** The tag's key was the first secret for good. Unreadable copies counted as lost ids even without a rollback. A backup replica took any longer log.
 
-**Fix.** In format version 9, the tag is under the present key, and each key adds a marker to the log. A copy under an earlier key counts only after a rollback, if no log shows that the present key has run. Unreadable copies matter only after a rollback.
+**Fix.** In format version 9, the tag is under the present key, and each key adds a marker to the log. A copy under an earlier key counts only if no log shows that the present key has run, and leaves a gap only after a rollback. Unreadable copies matter only after a rollback.
 A backup replica refuses a log that lacks a stored entry at its index or a higher one, unless the log has evicted it. An honest owner then appends those entries.
 
-**What failed.** Accepting only extensions would exclude a replica for good after an honest divergence. Requiring only a superset lets a thief move an entry down, and then evict it without a gap.
+**What failed.** The first fix ignored such a copy without a reported rollback. A reverted volume then lost a revocation, which signs no header (`keys/new_key_hides_rollback_of_revocation`).
+So at the first start with a new key, a thief can still make ids that it guesses fail.
+Accepting only extensions would exclude a replica for good after an honest divergence. Requiring only a superset lets a thief move an entry down, and then evict it without a gap.
 A copy that is fetched in a handover is still taken without that check: a refusal would either block the handover, or acknowledge entries that the member lacks. That is a known issue.
 
 **Cost.** One entry per key replacement. A firm that later loses a key and its disks together then always needs a reconciliation, because its log is not empty.

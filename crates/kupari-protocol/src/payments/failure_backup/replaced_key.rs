@@ -1,8 +1,8 @@
 //! Limits what a copy proves whose tag is under a replaced node key, which may be stolen.
 //!
 //! Since version 9 the tag is under the present key, and each new key adds a *marker* to the log, so that every backup
-//! replica gets such a copy. A member needs an earlier key's copies only after a rollback, and only if no log shows that
-//! it has finished a recovery with its present key. That recovery has taken their entries.
+//! replica gets such a copy. A member needs an earlier key's copies only if no log shows that it has finished a recovery
+//! with its present key. That recovery has taken their entries. Without a reported rollback, such a copy never holds the payments.
 
 use std::collections::BTreeMap;
 
@@ -75,10 +75,14 @@ pub(super) fn handle_copy(
 
 pub(super) fn finish_recovery(step: &mut Step, failure_backup: &mut FailureBackup) {
     let copies = std::mem::take(&mut failure_backup.earlier_copies.copies);
-    let is_needed = step.state().is_rollback_reported()
-        && !failure_backup.earlier_copies.has_current_copy
-        && !has_marker(step);
-    if is_needed || !step.is_version_9_active() {
-        copies.into_values().for_each(|copy| merge_verified_copy(step, failure_backup, copy, true));
+    let is_first_recovery = !failure_backup.earlier_copies.has_current_copy && !has_marker(step);
+    for copy in copies.into_values() {
+        // A revocation signs no header, so only a copy shows that a reverted volume lacks it.
+        let state = step.state();
+        let is_plausible = state.is_rollback_reported()
+            || !state.get_failure_log(step.member).has_gap_before(&copy);
+        if is_first_recovery && is_plausible || !step.is_version_9_active() {
+            merge_verified_copy(step, failure_backup, copy, true);
+        }
     }
 }

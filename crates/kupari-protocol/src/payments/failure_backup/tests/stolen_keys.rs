@@ -87,7 +87,7 @@ fn owner_whose_log_has_diverged_appends_what_a_holder_needs() {
 }
 
 #[test]
-fn copy_under_a_replaced_key_counts_only_in_the_first_recovery_from_a_rollback() {
+fn copy_under_a_replaced_key_counts_only_in_the_first_recovery_with_the_new_key() {
     let network = TestNetwork::new(4, 0);
     let earlier_copy = cancel_ids(&mut create_step(&network), 1);
     let (mut rotated, mut failure_backup) = create_recovering_step(&network, false);
@@ -96,7 +96,7 @@ fn copy_under_a_replaced_key_counts_only_in_the_first_recovery_from_a_rollback()
     replaced_key::log_key_marker(&mut rotated, &mut failure_backup);
     let current_copy = cancel_ids(&mut rotated, 0);
     for (is_rollback, has_current_copy, is_merged) in
-        [(true, false, true), (true, true, false), (false, false, false)]
+        [(true, false, true), (true, true, false), (false, false, true), (false, true, false)]
     {
         let (mut step, mut failure_backup) = create_recovering_step(&network, false);
         step.activate_version_9();
