@@ -82,13 +82,15 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
         };
         cluster.wait_for_member_status(member, "endorses every honest payer", votes).await;
     }
-    // Otherwise both members would request a handover, which retires the forgotten shares.
-    cluster.kill_ledger().unwrap();
-    // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`.
+    // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`, and
+    // members 0 and 1 would request a handover, which retires the forgotten shares.
     cluster.partition_members(&[&[2, 3], &[0, 1, 4, 5]]);
     for member in [2, 3] {
         wait_for_connections(&cluster, member, 3).await;
     }
+    // The abstentions must outlast the 42 blocks within which an honest payer names a later one.
+    let overdue_height = cluster.ledger().get_view().await.unwrap().height + 44;
+    wait_for_view(&cluster, "the cheater is overdue", |view| view.height >= overdue_height).await;
     // With the two forgotten shares, these three are a quorum.
     let answers = byzantine.collect_answers(vec![first], &[2, 3]).await.unwrap();
     assert_eq!(answers.certificate.signers.len(), 3);
