@@ -117,9 +117,30 @@ pub(super) fn require_new_approvals(step: &mut Step, actor: &Actor, revoked_name
 /// Holds `request`, which is from a discarded log, if one of its tokens may have been revoked since.
 pub(crate) fn suspend_if_revoked(step: &Step, request: &mut PaymentRequest) {
     if iter_authorizers(request).any(|name| step.state().access.revoked_names.contains(name)) {
-        let (kind, time_ms) = (ActionKind::RequireApproval, step.get_timestamp_ms());
-        let controls = request.options.controls_mut();
-        controls.apply_action(PaymentAction { kind, actor: TokenName::default(), time_ms });
-        controls.is_reserved = false;
+        suspend_request(step, request);
     }
+}
+
+/// Holds `request`, which is from a copy of a lost log, if one of its tokens is unknown and none of that log's
+/// `configured_tokens`. That log may have both created and revoked the token.
+pub(crate) fn suspend_if_token_unknown(
+    step: &Step,
+    configured_tokens: &[TokenName],
+    request: &mut PaymentRequest,
+) {
+    let is_known = |name: &TokenName| {
+        *name == TokenName::default()
+            || step.state().access.tokens.contains_key(name)
+            || configured_tokens.contains(name)
+    };
+    if !iter_authorizers(request).all(is_known) {
+        suspend_request(step, request);
+    }
+}
+
+fn suspend_request(step: &Step, request: &mut PaymentRequest) {
+    let (kind, time_ms) = (ActionKind::RequireApproval, step.get_timestamp_ms());
+    let controls = request.options.controls_mut();
+    controls.apply_action(PaymentAction { kind, actor: TokenName::default(), time_ms });
+    controls.is_reserved = false;
 }

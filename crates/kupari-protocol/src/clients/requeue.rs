@@ -11,7 +11,7 @@ use super::capacity::ReservedFunds;
 use super::submit::{Submit, accept_as_failed};
 use super::views::PaymentLookup;
 use super::{Clients, check_spellings};
-use crate::access::actions::suspend_if_revoked;
+use crate::access::actions::{suspend_if_revoked, suspend_if_token_unknown};
 use crate::access::admission::Admission;
 use crate::api::{Failure, PaymentRequest, QueueRequest, Request};
 use crate::feed::receipt_backup::QueueCopy;
@@ -28,8 +28,11 @@ impl Clients {
         &mut self,
         step: &mut Step,
         committed: &mut Committed<'_>,
-        QueueCopy { payments, failure_count, .. }: QueueCopy,
+        QueueCopy { mut payments, failure_count, configured_tokens, .. }: QueueCopy,
     ) -> io::Result<bool> {
+        payments
+            .iter_mut()
+            .for_each(|request| suspend_if_token_unknown(step, &configured_tokens, request));
         let request = QueueRequest::Requeue { payments: payments.clone(), failure_count };
         if catch_damage(check_spellings(step, committed, &Request::Queue(request)))?.is_err() {
             return Ok(false);

@@ -16,6 +16,11 @@ impl Leader {
     ) -> io::Result<()> {
         let Self { step, feed, clients, .. } = self;
         let required_index = clients.held_answers.required_index;
+        if feed.queue_copier.get_copied_index() < required_index {
+            let configured_tokens = committed.state.access.configured_tokens.iter();
+            feed.queue_copier.configured_tokens =
+                configured_tokens.map(|(name, _)| name.clone()).collect();
+        }
         feed.queue_copier.advance(step, committed.state, replica.is_sole_writer(), required_index);
         if feed.queue_fetcher.is_none() {
             feed.queue_fetcher = QueueFetcher::start_if_due(step, replica.uses_register());

@@ -12,7 +12,7 @@ use kupari_types::ledger::AccountStatus;
 use super::cipher::{BackupPlaintext, encrypt_item};
 use super::get_copy_count;
 use super::transfers::Transfers;
-use crate::api::PaymentRequest;
+use crate::api::{PaymentRequest, TokenName};
 use crate::feed::record::FeedRecord;
 use crate::feed::state::receipt_copies::QueueCopyState;
 use crate::history::ReceiptCopy;
@@ -34,6 +34,8 @@ pub(crate) struct QueueCopy {
     pub key: u64,
     /// The number of ids that had failed while `payments` were unfinished.
     pub failure_count: u64,
+    /// The tokens of configuration files at that time, which the nodes still have after a rollback.
+    pub configured_tokens: Vec<TokenName>,
     /// In their order of acceptance.
     pub payments: Vec<PaymentRequest>,
 }
@@ -44,6 +46,8 @@ impl BackupPlaintext for QueueCopy {
 
 #[derive(Default)]
 pub(crate) struct QueueCopier {
+    /// For [`QueueCopy::configured_tokens`].
+    pub configured_tokens: Vec<TokenName>,
     /// Every queued or pending payment below this index has a copy, or is on the sibling's disk.
     copied_index: QueueIndex,
     /// What `copied_index` becomes once `transfers` have finished.
@@ -164,6 +168,7 @@ impl QueueCopier {
             let copy = QueueCopy {
                 key: state.last_key,
                 failure_count: committed.get_failure_count(),
+                configured_tokens: self.configured_tokens.clone(),
                 payments,
             };
             let ciphertext = encrypt_item(step, &copy);

@@ -13,12 +13,14 @@ use super::queue_copier::{QUEUE_PAYEE, QueueCopy};
 use crate::feed::record::FeedRecord;
 use crate::feed::state::receipt_copies::QueueCopyState;
 use crate::message::{CopyPage, FeedMessage};
-use crate::payments::failure_backup::iter_members_after;
+use crate::payments::failure_backup::{iter_members_after, iter_successors};
 use crate::step::Step;
 
 const RETRY_DELAY_MS: u64 = 3_000;
 /// Without a new copy for this long, a silent member no longer keeps unknown ids from being reported as such.
 const LOOKUP_TIMEOUT_MS: u64 = 10_000;
+/// The same while the silent members may be all holders of a copy, which are successors unless those were down too.
+const SUCCESSOR_TIMEOUT_MS: u64 = 3_600_000;
 /// Without a new copy for this long, the fetch ends unless the silent members may be all holders of one.
 const HOLDER_TIMEOUT_MS: u64 = 60_000;
 
@@ -96,7 +98,12 @@ impl QueueFetcher {
     pub fn is_requeue_pending(&self, step: &Step) -> bool {
         let is_awaited = !step.has_quorum_connected()
             || self.scans.keys().any(|&peer| step.peers.is_connected(peer));
+        let silent_count = iter_successors(&step.membership, step.member)
+            .filter(|it| self.scans.contains_key(it))
+            .count();
         !self.copies.is_empty()
+            || silent_count >= get_copy_count(step)
+                && step.now_ms() < self.progress_ms + SUCCESSOR_TIMEOUT_MS
             || is_awaited && step.now_ms() < self.progress_ms + LOOKUP_TIMEOUT_MS
     }
 
@@ -194,7 +201,12 @@ mod tests {
                 (Step::from_test_network(&TestNetwork::new(4, 100)), AccountId(1));
             let ciphertext = encrypt_item(
                 &mut step,
-                &QueueCopy { key: 1, failure_count: 0, payments: Vec::new() },
+                &QueueCopy {
+                    key: 1,
+                    failure_count: 0,
+                    configured_tokens: Vec::new(),
+                    payments: Vec::new(),
+                },
             );
             step.secrets.extend(is_replaced.then(Digest::default));
             let mut fetcher = QueueFetcher::new(&step, 0);
