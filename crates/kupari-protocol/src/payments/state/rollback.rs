@@ -85,6 +85,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a new payment counts as a possible duplicate")]
+    fn new_payment_that_fits_a_lost_sum_is_not_refused() {
+        let (membership, payee) = (TestNetwork::new(4, 100).membership, AccountId(1));
+        let range =
+            MissingRange { counterparty: payee, first_sequence: 1, last_sequence: 1, amount: 30 };
+        let mut state = MemberState::new(&membership, AccountId(0));
+        let record = FeedRecord::ReportRange(Direction::Outgoing, range);
+        state.apply(&record.into(), &mut HistorySink::Discard);
+        let remittance = Remittance::new("new".to_owned(), String::new());
+        let request = PaymentRequest { remittance, payee, amount: 30, options: <_>::default() };
+        assert!(
+            !state.is_possible_duplicate(&request),
+            "a new payment counts as a possible duplicate"
+        );
+    }
+
+    #[test]
     fn possible_duplicate_is_never_reported_as_expired_or_cancelled() {
         let (membership, payee) = (TestNetwork::new(4, 100).membership, AccountId(1));
         let range =

@@ -128,3 +128,17 @@ fn copy_that_is_offered_in_a_handover_removes_no_stored_entry() {
     let ids = &holder.state().get_failure_log(OWNER).ids;
     assert!(ids.contains(&FailedId { fingerprint: 1 }), "the offered copy has removed an entry");
 }
+
+#[test]
+#[should_panic(expected = "the forged copy has cancelled an id")]
+fn thief_cancels_no_id_at_the_first_start_with_a_new_key() {
+    let network = TestNetwork::new(4, 0);
+    let forged = cancel_ids(&mut create_step(&network), 1);
+    let (mut step, mut failure_backup) = create_recovering_step(&network, false);
+    step.activate_version_9();
+    recover_failed_ids(&mut step, &mut failure_backup, AccountId(1), forged).unwrap();
+    step.record(ChainRecord::FinishLockRecovery);
+    finish_recovery(&mut step, &mut failure_backup);
+    let failure = step.working.failure_key.find_failure(step.state(), "0");
+    assert!(failure.is_none(), "the forged copy has cancelled an id");
+}
