@@ -11,3 +11,6 @@
 **Cost.** A client that sends fields in such a body gets 400.
 
 **Tests.** The scenarios `files/release_ignores_its_body` and `files/atomic_repeat_mixes_two_requests`.
+
+**Not changed.** A repeat with another `allow_closed_payee` is replayed, although the manual said that any changed field gets 409. The manual was corrected instead.
+That field only permits the acceptance, and says nothing about the payment. A client that adds it after an attempt with an unknown outcome means the same payment, and 409 would hide that it is paid.

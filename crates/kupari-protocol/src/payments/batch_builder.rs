@@ -30,6 +30,8 @@ use crate::step::Step;
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
 /// This long before its expiry, a funded payment stops waiting for the funds check of another.
 const EXPIRY_MARGIN_MS: u64 = 3_000;
+/// Exceeds a confirmation of the clock, unless the member is cut off.
+const MAX_COLLECTION_AGE_MS: u64 = 1_000;
 /// Each scan reads all payments that wait for a funds check, so this many delay the next by 1 ms.
 const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
 
@@ -72,6 +74,9 @@ pub(crate) struct BatchBuilder {
     had_forgotten_ids: bool,
     /// Whether the next scan waits for a confirmation of the clock, and examines only `ready`.
     awaits_clock: bool,
+    /// From this monotonic time on, that scan collects the later payments first, because they may have a
+    /// higher priority. It does so only once, so that slow confirmations cannot starve it.
+    recollection_ms: Option<u64>,
     /// The payments before this queue index were scanned before a reset, and so have waited.
     first_never_scanned: QueueIndex,
     /// The latest header that was built here, and the parts that it commits to.
@@ -358,10 +363,14 @@ impl BatchBuilder {
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
         // The clock must be confirmed after the payments are collected, so later ones wait for the next scan.
-        self.awaits_clock = !self.awaits_clock
+        let is_late = self.recollection_ms.take().is_some_and(|it| it <= step.now_ms());
+        let is_first_collection = !self.awaits_clock;
+        self.awaits_clock = (is_first_collection || is_late)
             && self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available)
             && step.clock.needs_confirmation;
         if self.awaits_clock {
+            self.recollection_ms =
+                is_first_collection.then(|| step.now_ms() + MAX_COLLECTION_AGE_MS);
             return Default::default();
         }
         let mut reserved = self.renew_reservations(state, available);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{
-    DEFAULT_EXPIRY_MS, EventBody, Failure, FundsPolicy, PaymentOptions, PaymentStatus,
+    DEFAULT_EXPIRY_MS, EventBody, Failure, FundsPolicy, PaymentOptions, PaymentStatus, Priority,
 };
 use kupari_protocol::message::ClockMessage;
 use kupari_types::AccountId;
@@ -212,22 +212,28 @@ fn delayed_answers_do_not_pay_an_expired_payment() -> Outcome {
 
 /// The payer's leader is paused while a payment expires and its funds arrive, and loses that time on
 /// both clocks.
-fn expire_payment_during_hidden_pause(mut simulation: Simulation) -> Outcome {
+fn expire_payment_during_hidden_pause(
+    mut simulation: Simulation,
+    pauses_siblings: bool,
+) -> Outcome {
     const PAUSE_MS: u64 = 30_000;
     simulation.run_for(10_000)?;
     let expires_at_ms = Some(simulation.get_true_ms() + PAUSE_MS / 2);
     let options = PaymentOptions { expires_at_ms, ..PaymentOptions::default() };
     let index = simulation.add_payment(UNFUNDED_UNIT_COUNT, options);
     simulation.run_for(2_000)?;
-    let host = simulation.find_leader(PAYER).unwrap();
-    simulation.set_paused(host, true);
+    let mut hosts = Vec::from_iter(simulation.get_hosts(PAYER));
+    hosts.retain(|&host| pauses_siblings || Some(host) == simulation.find_leader(PAYER));
+    hosts.iter().for_each(|&host| simulation.set_paused(host, true));
     simulation.run_for(PAUSE_MS - 1_000)?;
     let payee = &mut simulation.groups[PAYEE.index()].client;
     let funds_index = payee.add_payment(PAYER, 2);
     simulation.submit_payments(PAYEE.index(), &[funds_index]);
     simulation.run_for(1_000)?;
-    simulation.hide_pause(host, PAUSE_MS);
-    simulation.set_paused(host, false);
+    for host in hosts {
+        simulation.hide_pause(host, PAUSE_MS);
+        simulation.set_paused(host, false);
+    }
     assert_eq!(simulation.wait_for_outcome(index)?, Some(Failure::Expired));
     Ok(())
 }
@@ -235,9 +241,36 @@ fn expire_payment_during_hidden_pause(mut simulation: Simulation) -> Outcome {
 #[test]
 fn payment_that_expires_during_a_hidden_pause_of_its_leader_is_not_paid() -> Outcome {
     for member_count in [3, 4, 7] {
-        expire_payment_during_hidden_pause(start_single_nodes(member_count)?)?;
+        expire_payment_during_hidden_pause(start_single_nodes(member_count)?, false)?;
     }
-    expire_payment_during_hidden_pause(start_network(create_config(4, 0))?)
+    expire_payment_during_hidden_pause(start_network(create_config(4, 0))?, false)
+}
+
+/// A known issue: a leader with siblings relies on them to replace it.
+#[test]
+#[should_panic(expected = "PaymentTime")]
+fn payment_that_expires_during_a_hidden_pause_of_every_node_is_not_paid() {
+    expire_payment_during_hidden_pause(start_network(create_config(4, 0)).unwrap(), true).unwrap();
+}
+
+#[test]
+fn long_confirmation_of_the_clock_keeps_the_order_of_priorities() -> Outcome {
+    let mut simulation = start_single_nodes(4)?;
+    simulation.run_for(10_000)?;
+    simulation.ledger.is_down = true;
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Clock(ClockMessage::TimeAnswer { .. }))
+    });
+    let expires_at_ms = Some(simulation.get_true_ms() + DAY_MS);
+    let mut indexes = Vec::new();
+    for priority in [Priority::Low, Priority::High] {
+        let options = PaymentOptions { priority, expires_at_ms, ..PaymentOptions::default() };
+        indexes.push(simulation.add_payment(UNFUNDED_UNIT_COUNT * 2 / 3, options));
+        simulation.run_for(2_000)?;
+    }
+    simulation.network.filter = None;
+    assert_eq!(simulation.wait_for_outcome(indexes[1])?, None);
+    Ok(())
 }
 
 #[test]
