@@ -382,8 +382,8 @@ pub(super) async fn cancel_payment(
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_any_permission(&[Permission::Pay, Permission::Approve, Permission::Withdraw])?;
     if exact_id.as_ref().is_some_and(|it| it.trim_matches('/') != id.trim_matches('/')) {
-        let detail = "exact_id must be the id in the path, apart from outer slashes";
-        return Err(ApiError::new(ErrorCode::InvalidParameter, "exact_id", detail));
+        let detail = "nothing was cancelled, because exact_id and the path name different ids";
+        return Err(ApiError::new(ErrorCode::IdConflict, "exact_id", detail));
     }
     let (is_exact, id) = (exact_id.is_some(), exact_id.unwrap_or(id));
     let mut result = request_cancellation(&api, &caller, id.clone(), is_exact).await;
