@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """Statements with the same number are of the same settlement, also after a restore that discards one.
 
 Only member 0 reaches the ledger while its payment settles. The ledger loses both copies, and is restored while member 0 is down.

@@ -56,6 +56,7 @@ impl StatementKeeper {
             let earlier_view =
                 std::mem::replace(&mut self.reported_view, step.state().ledger().clone());
             record_account_changes(step, &earlier_view);
+            discard_lost_statements(step, &earlier_view);
         }
     }
 
@@ -84,6 +85,17 @@ impl StatementKeeper {
             block_height: Some(self.reported_view.height),
             ..SettlementQuery::default()
         }));
+    }
+}
+
+/// Starts a revision if a restore has discarded the block of `earlier_view`, and with it that of the latest statement.
+fn discard_lost_statements(step: &mut Step, earlier_view: &LedgerView) {
+    let state = step.state();
+    if state.ledger().has_discarded_view(earlier_view)
+        && let Some(fork_height) = state.ledger().lineage.find_fork_height(&earlier_view.lineage)
+        && state.statements().latest.as_ref().is_some_and(|it| it.block.height >= fork_height)
+    {
+        step.record(FeedRecord::StartRevision(state.find_settlement_before(fork_height)));
     }
 }
 
