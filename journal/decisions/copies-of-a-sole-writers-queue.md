@@ -12,7 +12,9 @@
 The copies reuse the messages, holders, quota and cipher of the [copies of receipts](../../internals/recovery.md#copies-of-receipts), under a payee id that no account has. So a dishonest member gains no new way to make others store data.
 Their keys start with the index of the payer's head, which never goes back, and the log has the latest key. After a rollback the pair therefore fetches only what its log lacks.
 
-A replaced node key may be stolen, so a copy counts only under a key that the member has had since the end of its log. A forged one from that time can only add payments that need a confirmation.
+A replaced node key may be stolen, so a copy counts only under the present key. The first version also trusted the keys since the end of the log, because a forged payment needs a confirmation.
+A model that tested it stopped the firm with one dishonest member and the stolen key: each forged hold reserved the whole balance, and each new copy prolonged the fetch (`peers/replaced_key_forges_queue_copies_forever`).
+So a new key right after the disk loss still loses the queue, which `queue_of_a_sole_writer_survives_its_disk_and_a_new_key` shows. Accepting only what f + 1 holders return could keep it, but needs that many holders, and was not built.
 
 The payments return through the [requeue of a discarded log](requeue-and-restore.md), which already handles cancelled, paid and reconciled ids. That starts only after the forgotten ids are back, because copies of payments that were paid later could otherwise overfill the queue.
 

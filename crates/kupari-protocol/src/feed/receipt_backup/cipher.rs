@@ -45,16 +45,8 @@ pub(super) fn encrypt_item<T: BackupPlaintext>(step: &mut Step, item: &T) -> Byt
 ///
 /// The flag is true for the present key. An earlier one may be stolen, so it authenticates nothing.
 pub(super) fn decrypt_item<T: BackupPlaintext>(step: &Step, bytes: &[u8]) -> Option<(T, bool)> {
-    decrypt_with_secrets(&step.secrets, bytes)
-}
-
-/// Like [`decrypt_item`], with only the latest `secrets`.
-pub(super) fn decrypt_with_secrets<T: BackupPlaintext>(
-    secrets: &[Digest],
-    bytes: &[u8],
-) -> Option<(T, bool)> {
     let (ciphertext, salt) = bytes.split_last_chunk()?;
-    secrets.iter().rev().enumerate().find_map(|(age, secret)| {
+    step.secrets.iter().rev().enumerate().find_map(|(age, secret)| {
         let ((key, nonce), aad) = (derive_key(secret, salt), Aad::from(T::ASSOCIATED_DATA));
         Some((
             decode(key.open_in_place(nonce, aad, &mut ciphertext.to_vec()).ok()?).ok()?,

@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_types::{AccountId, Digest};
+use kupari_types::AccountId;
 
-use super::cipher::decrypt_with_secrets;
+use super::cipher::decrypt_item;
 use super::get_copy_count;
 use super::queue_copier::{QUEUE_PAYEE, QueueCopy};
 use crate::feed::record::FeedRecord;
@@ -48,14 +48,6 @@ fn can_requeue(step: &Step) -> bool {
     step.state().recovery().is_none() && !step.state().has_forgotten_ids()
 }
 
-/// Returns the secrets of the keys that the member has had since the end of its log, or else the present one.
-fn list_trusted_secrets(step: &Step) -> &[Digest] {
-    let (present, logged) =
-        (step.gate.key_version(), step.state().receipt_copies().queue.key_version);
-    let earlier_count = present.saturating_sub(logged.unwrap_or(present)) as usize;
-    &step.secrets[step.secrets.len().saturating_sub(earlier_count + 1)..]
-}
-
 impl QueueFetcher {
     /// Returns the role, if a member that `was_pair` recovers from a rollback, or the fetch after one has not ended.
     pub fn start_if_due(step: &mut Step, was_pair: bool) -> Option<Self> {
@@ -66,16 +58,6 @@ impl QueueFetcher {
         let is_rollback = step.state().recovery().is_some() && step.state().is_rollback_reported();
         if !step.is_version_9_active() || get_copy_count(step) == 0 {
             return None;
-        }
-        let key_version = Some(step.gate.key_version());
-        if step.state().recovery().is_none()
-            && state.fetch_key.is_none()
-            && state.key_version != key_version
-        {
-            step.record_lazily(FeedRecord::SetQueueCopyState(QueueCopyState {
-                key_version,
-                ..state
-            }));
         }
         let start_key = state.fetch_key.or(is_rollback.then_some(state.last_key))?;
         record_fetch_key(step, Some(start_key));
@@ -117,11 +99,10 @@ impl QueueFetcher {
         else {
             return;
         };
-        let secrets = list_trusted_secrets(step);
-        let copies = page
-            .copies
-            .iter()
-            .filter_map(|it| Some(decrypt_with_secrets::<QueueCopy>(secrets, &it.ciphertext)?.0));
+        // A replaced key may be stolen, and its forged copies could reserve the funds or fill the queue.
+        let copies =
+            page.copies.iter().filter_map(|it| decrypt_item::<QueueCopy>(step, &it.ciphertext));
+        let copies = copies.filter_map(|(copy, is_present_key)| is_present_key.then_some(copy));
         for copy in copies.filter(|copy| copy.key > page.from_sequence) {
             *scan = Scan { last_key: scan.last_key.max(copy.key), next_query_ms: 0 };
             if self.received_keys.insert(copy.key) {
@@ -188,6 +169,7 @@ fn record_fetch_key(step: &mut Step, fetch_key: Option<u64>) {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Digest;
     use kupari_types::testing::TestNetwork;
 
     use super::*;
@@ -195,7 +177,7 @@ mod tests {
     use crate::history::ReceiptCopy;
 
     #[test]
-    fn copy_under_a_key_that_was_replaced_before_the_end_of_the_log_is_ignored() {
+    fn copy_under_a_replaced_key_is_ignored() {
         for is_replaced in [false, true] {
             let (mut step, holder) =
                 (Step::from_test_network(&TestNetwork::new(4, 100)), AccountId(1));

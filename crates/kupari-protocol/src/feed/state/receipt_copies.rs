@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{AccountId, KeyVersion};
+use kupari_types::AccountId;
 
 use crate::history::{HistoryBody, ReceiptCopy};
 use crate::state::{HistorySink, MemberState, QueueIndex};
@@ -46,8 +46,6 @@ pub(crate) struct QueueCopyState {
     pub last_key: u64,
     /// From a rollback until the copies after this key are requeued.
     pub fetch_key: Option<u64>,
-    /// The node key when the log last had every copy. No later copy is under an earlier key, which may be stolen.
-    pub key_version: Option<KeyVersion>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -269,21 +269,37 @@ fn pair_that_loses_a_disk_and_replaces_its_key_reports_a_rollback_only_if_that_n
             simulation.checker.note_rollback(PAYER);
         }
         simulation.replace_disk(lost_host, DiskImage::default());
-        // The client's retry would hide a loss.
-        let payments = &mut simulation.groups[PAYER.index()].client.payments;
-        let queued_payment = payments.pop_if(|_| has_written_alone);
         simulation.rotate_keys(PAYER, 0)?;
-        simulation.wait_for("the queue", |simulation| {
-            let state =
-                simulation.hosts[intact_host].process.as_ref().unwrap().node.get_committed_state();
-            state.list_unfinished_payments().len() == usize::from(has_written_alone)
-        })?;
-        simulation.groups[PAYER.index()].client.payments.extend(queued_payment);
         simulation.pay_and_wait(PAYER, PAYEE)?;
         simulation.finish()?;
         assert_eq!(simulation.report.counts.contains_key("rollback reported"), has_written_alone);
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the queued payment is lost")]
+fn queue_of_a_sole_writer_survives_its_disk_and_a_new_key() {
+    let mut config = create_config(4, 0);
+    config.members[PAYER.index()].node_count = 2;
+    let mut simulation = start_network(config).unwrap();
+    let hosts = simulation.get_hosts(PAYER);
+    simulation.crash_process(hosts[1]);
+    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 5_000);
+    simulation
+        .wait_for("the acceptance", |it| {
+            it.groups[PAYER.index()].client.payments[index].get_rank() > 0
+        })
+        .unwrap();
+    // The client's retry would hide the loss.
+    simulation.groups[PAYER.index()].client.payments.pop();
+    simulation.checker.note_rollback(PAYER);
+    simulation.replace_disk(hosts[0], DiskImage::default());
+    simulation.rotate_keys(PAYER, 0).unwrap();
+    simulation.run_for(30_000).unwrap();
+    let state = simulation.hosts[hosts[1]].process.as_ref().unwrap().node.get_committed_state();
+    assert!(simulation.report.counts.contains_key("rollback reported"));
+    assert_eq!(state.list_unfinished_payments().len(), 1, "the queued payment is lost");
 }
 
 /// Runs the random faults, load and Byzantine members of `seed` while honest members replace their keys.
