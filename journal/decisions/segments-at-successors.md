@@ -28,7 +28,7 @@ Segments reuse the history entry, the index key and the query of copies, with th
 
 ## Cost
 
-Each saved batch is stored three more times, without its private fields. A member sends and receives up to three segments and three acknowledgements per second under load. Nothing was measured at full size.
+Each saved batch is stored three more times, without its private fields. A member sends and receives up to three segments and three acknowledgements per second under load. [At full size](../measurements/cost-of-segments.md) that changed neither finality nor CPU time.
 A successor of a dominant payer stores all of that payer's batches, up to 2 GiB a day, and a dishonest member can fill that quota at three members. After an upgrade, each payer sends its whole history at up to 1.3 MB/s per successor (calculated), and its new batches wait behind that.
 
 Tests that need an id that only a stopped payee has now set `receipt_backup_count = 0`, and check the same as before.
