@@ -90,9 +90,7 @@ impl Contract {
         let ContractState { height, accounts, accepted, governance, frozen_seals, .. } =
             &mut self.state;
         let seal = accounts[payer].seal.as_ref();
-        // A transaction of the payer has the signature of its new key.
-        let is_filtered =
-            governance.is_sealing_frozen_key(payer) && sender != payer && !batches.is_empty();
+        let is_filtered = governance.is_sealing_frozen_key(payer) && !batches.is_empty();
         let Some(seal) = seal.filter(|_| is_filtered) else { return (batches, false) };
         let (frozen, committee) =
             (frozen_seals.entry(payer).or_default(), &self.membership.committee);

@@ -126,3 +126,16 @@ fn seal_without_a_quorum_keeps_what_one_member_has_submitted() {
         assert_eq!(seal.get_outcome(), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the seal executes the theft")]
+fn thief_spends_nothing_while_an_honest_member_reports_late() {
+    let mut seal = FrozenSeal::new();
+    let rival = [seal.thefts[1].clone()];
+    seal.report_claims([THIEF.0], &rival);
+    seal.report_claims([1, 2, 3, 4], &[]);
+    seal.fixture.produce_blocks(DENIAL_BLOCK_COUNT);
+    seal.submit_locks(THIEF, &rival);
+    seal.report_claims([5], &[]);
+    assert_eq!(seal.get_outcome().0, 0, "the seal executes the theft");
+}

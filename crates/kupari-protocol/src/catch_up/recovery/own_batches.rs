@@ -58,6 +58,12 @@ impl OwnBatches {
         {
             step.record(ChainRecord::ReportRollback);
         }
+        // A thief can sign the others after a freeze. The seal executes those that enough members have locked.
+        let state = step.state();
+        if state.ledger().governance.is_sealing_frozen_key(step.member) || !step.has_current_key() {
+            let pending = state.outbox().pending();
+            self.0.retain(|_, (_, batch)| pending.iter().any(|it| it.header == *batch.header()));
+        }
         let known_count = locks.len();
         while let Some(child) = self.find_child(step, &locks) {
             locks.push(child);
