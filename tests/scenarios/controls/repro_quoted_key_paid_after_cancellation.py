@@ -1,4 +1,4 @@
-"""After 404 from a cancellation that id is never paid (A4).
+"""After 404 from a cancellation that id is never paid.
 
 A client's id has double quotes, and it sends the id unchanged as `Idempotency-Key`. Its submission is delayed, so it cancels
 the id with its ordinary token (read and pay, no limits) and gets 404. The submission then arrives.

@@ -1,4 +1,4 @@
-"""After 404 from a cancellation that id is never paid, even after a restore (A4, V7).
+"""After 404 from a cancellation that id is never paid, even after a restore.
 
 m0 queues a payment and takes a backup. It loses its disk and starts empty. The client cancels the payment with its
 ordinary token (read and pay, no limits), and gets 404. The operator then restores the backup, and confirms the restored queue.

@@ -1,4 +1,4 @@
-"""A revocation must survive a rollback (K10), also if the firm replaces its node key at the same time.
+"""A revocation must survive a rollback, also if the firm replaces its node key at the same time.
 
 A firm revokes a leaked token, reverts its node's volume to a snapshot from just before, and freezes and replaces its
 node key. The other members have the revocation, under the earlier key.

@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --receipt-backup
-"""After a rollback, a retry of a cancelled or expired id is refused as `possible_duplicate`, although V7 promises the same failure.
+"""After a rollback, a retry of a cancelled or expired id is refused as `possible_duplicate`, although it must get the same failure.
 
 Member 0 saves a withdrawal of 100, fails two withdrawals of 7, and loses its disk. The retries fit the unrecovered sum of 100.
 `--control` omits the saved withdrawal.
