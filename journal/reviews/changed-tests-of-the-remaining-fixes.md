@@ -1,6 +1,6 @@
 # Changed tests of the remaining fixes
 
-A model that wrote none of these changes read the changes to existing tests from 002b69ee up to "Take copies of the queue only under the present node key".
+A model that wrote none of these changes read the changes to existing tests from 002b69ee up to "Name the losses of a sole writer in the README".
 It built nothing, so its verdicts on Rust tests are from reading, and it did not read the fuzzer's changes. It ran the earlier text of 15 changed scenarios against debug builds with the fixes.
 
 ## Weaker at first, and repaired
