@@ -8,4 +8,7 @@
 
 **Fix.** It counts toward every other restored token, unless the queued payment precedes the rollback and so names the real submitter. The history does not depend on this count.
 
+**It returned once.** The record `Recover`, which keeps a retry's `accepted_at`, replaced `Deliver` for exactly these payments, and the count did not know it. CI caught that. Both records now count.
+By reading, a retry in another Unicode spelling counts twice toward its own token.
+
 **Tests.** `controls/repro_restore_renews_daily_limit.py`.
