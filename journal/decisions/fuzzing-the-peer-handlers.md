@@ -42,3 +42,7 @@ A receipt of format 2 has no total that would show the gap. A case now ends with
 With the fixes, it ran for 1.3 core-hours of CPU time in all, on three or four cores. That is short of the eight that were planned.
 The final generator had 0.73 of them: 44,445 cases without a failure, which reached about 35,200 of 190,504 edges. Key replacements took effect only in that run.
 The edges include every instance of generic code, and the code that only clients, migrations and light accounts reach.
+
+## With every message and transaction
+
+Ten guided processes ran 126,435 cases in 2.9 core-hours, and reached about 44,000 of 205,460 edges each. None failed. The build was from shortly after "Fuzz every kind of transaction and message under coverage guidance", so it lacked the later fixes.

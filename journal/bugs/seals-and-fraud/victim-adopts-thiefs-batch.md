@@ -8,7 +8,7 @@
 
 **Fix.** While its key is frozen or replaced, a recovery adopts only batches that it has as pending. It still reports the rollback that another batch suggests. The seal treats the payer like any other sender, as its model always did.
 
-**Cost.** A pending batch that only its payer holds is paid after the seal. A thief with an accomplice can cause one false rollback report, which holds the queue for a confirmation (by reading).
+**Cost.** A pending batch that only its payer holds is paid after the seal. A thief with an accomplice can still cause a [false rollback](../membership/replaced-key-fakes-rollback.md).
 
 **Still open.** The thief wins if an honest member that the quorum needs reports late: `thief_spends_nothing_while_an_honest_member_reports_late`.
 
