@@ -9,3 +9,5 @@
 
 The first three need about 20 idle cores for over an hour, which the development machine does not have while it builds and tests. One borrowed 32-core machine is the smallest that answers them.
 The fourth needs machines that drop unsynced writes, and a few small ones suffice.
+
+One machine did not suffice: the borrowed one has 32 GB of disk and 64 GB of memory, and the first five minutes of the hour showed that it needs about 100 GB. So the runs use 25 machines.
