@@ -439,12 +439,18 @@ mod tests {
         (0..=u8::MAX).filter(|tag| !sent_tags.contains(tag)).filter(is_known).collect()
     }
 
-    /// Minimized cases that made a log unreadable, overflowed the trie of totals, and indexed beyond packed
-    /// payments. A change to the actions gives them another meaning.
-    const STORED_CASES: [&str; 3] = [
+    /// Minimized cases that made a log unreadable, overflowed the trie of totals, indexed beyond packed
+    /// payments, and made a missing range overlap an earlier event. A change to the actions gives them another meaning.
+    const STORED_CASES: [&str; 4] = [
         "133637df51dc6822,6e704210f312fa9f,db89718eeb857acb",
         "7d592c872f0fc081,c42d0249461f21f3,f568d0c5823a4f34",
         "a9bfe38c3b34e6e7,ddf4a24268e3e59f,ecff462cfb9701ca",
+        "1263b6d8dfea24c4,c6c20f04382ef751,e2f628d232e4bda3,1f429606fdabe8d6,2120b9368b489c47,\
+         7a8360218c411b55,4380b45dbb0389c7,d85824bdbcafe1b0,1e77328ec4d4718,313aa95971c7f7eb,\
+         9a61dbcc84523f4a,4b288e2f3c82758a,b693a7abb52e1caa,76fd55ac1970d532,3f8520cea28cfae8,\
+         183d6c718ee90eaf,e264ff24fbd4a8d4,1ac485c2e2f5d61e,12b3c7c3b9be6979,22883efbdaec5810,\
+         9d5d68e8c62929f,3b5e37f1ed54f9dd,5e725104cb019d05,d85824bdbcafe1b0,1e77328ec4d4718,\
+         9a61dbcc84523f4a,1b38883080a36de8",
     ];
 
     #[test]

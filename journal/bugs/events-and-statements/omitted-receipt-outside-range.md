@@ -10,7 +10,7 @@ misstate the total of a gap. Its late details are verified payments, but need no
 
 **Fix.** In [format 3](../../decisions/header-format-3.md), a receipt proves the payee's total after its row. The feed delivers a receipt only if the total before it is the
 one that the feed has reached. Otherwise it reports the difference first, with the sequence numbers up to that receipt. It ignores the payer's word on a gap before such a receipt.
-The simulator's checker no longer excuses a dishonest payer. For batches of older formats, the fault is [outside the model](../../decisions/fault-model.md).
+The simulator's checker no longer excuses a dishonest payer. Batches of older formats got [a later fix](old-format-range-omits-a-sequence.md).
 
 **Without format 3.** Starting every range at the first unaccounted number would make an honest payer's ranges overlap. A fix needs either the totals at the end of
 each page, which the payer's history does not keep, or a first pass over all pages that only checks their sum. Holding receipts back until their sum is right
@@ -22,4 +22,4 @@ payer, that payee reported a missing range after 61 s, instead of 110 payments a
 Starting every range at the first unaccounted number passed 495 seeds of the simulator with 4 members. It was not kept either: the range then overlaps the receipts of an honest payer
 that stops between two pages, which the feed promises not to do.
 
-**Tests.** The scenario `review/omitted_receipt_outside_range`, which is an expected failure only with `--sequences --legacy`.
+**Tests.** The scenario `review/omitted_receipt_outside_range`.

@@ -6,7 +6,7 @@
 The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
 answers its queries with the second receipt alone. With --control, it answers with the first.
 With --sequences, each `payment.missing_range` must also contain the payments whose sum it reports.
-With --legacy, the batches have format 2. A range may then also span payments that have their own events.
+With --legacy, the batches have format 2.
 """
 
 import sys
@@ -56,9 +56,6 @@ def reproduce_fault():
         for reported in ranges if "--sequences" in sys.argv else []:
             first, last = int(reported["first_sequence"]), int(reported["last_sequence"])
             expected = sum(AMOUNTS[first - 1 : last])
-            if "--legacy" in sys.argv:
-                received = [event["data"] for event in events if event["type"] == "payment.received"]
-                expected -= sum(int(it["amount_minor"]) for it in received if first <= int(it["sequence"]) <= last)
             if int(reported["amount_minor"]) != expected:
                 return (
                     f"the range from {first} to {last} has the amount {reported['amount_minor']}, expected {expected}"

@@ -221,8 +221,7 @@ impl Inbox {
     }
 
     /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
-    /// head. A payer that lies about a gap before a batch of format 1 or 2 moves amounts between its own
-    /// events, whose sum never exceeds its certified total.
+    /// head.
     fn report_gap(&mut self, step: &mut Step, backfill: &mut Backfill, payer: AccountId) {
         let (cut, coverage) = (step.state().cut(), step.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
@@ -235,10 +234,14 @@ impl Inbox {
         let (end_sequence, total) =
             gap.map_or((end_sequence, total), |gap| (gap.next_sequence, gap.total));
         if total > coverage.total {
-            // A receipt of format 1 or 2 does not show that the payer has left out no earlier one.
+            // Only an earlier release has delivered a receipt after one that the payer left out.
+            let first_sequence = match coverage.next_sequence < end_sequence {
+                true => coverage.next_sequence.max(1),
+                false => coverage.get_first_unaccounted_sequence(),
+            };
             let range = MissingRange {
                 counterparty: payer,
-                first_sequence: coverage.get_first_unaccounted_sequence(),
+                first_sequence,
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };
