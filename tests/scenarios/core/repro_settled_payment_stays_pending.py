@@ -6,10 +6,10 @@ The payment is `settled` once the remaining member has its id. With --alone no o
 --control takes the same two members down after the payment is saved.
 """
 
-import signal
 import sys
 import time
 
+from support.cluster import stop_process
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction, wait_until
 
 
@@ -22,7 +22,7 @@ def reproduce_bug():
     with Network(settlement_interval="3s") as network:
         payer = network[0].nodes[0]
         network[0].require_payment("warm-up", "m1", 1)
-        network[1].nodes[0].process.send_signal(signal.SIGSTOP)
+        stop_process(network[1].nodes[0].process)
         rows = [
             {"id": "first", "payee": "m1", "amount_minor": "100"},
             {"id": "second", "payee": "m2", "amount_minor": "200"},

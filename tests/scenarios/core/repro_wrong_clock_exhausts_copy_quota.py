@@ -7,11 +7,11 @@ With --payer m0 has it, and its payments to an offline payee stay `queued`. --co
 """
 
 import os
-import signal
 import subprocess
 import sys
 import time
 
+from support.cluster import stop_process
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction, wait_until
 
 FAKETIME_LIBRARY = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
@@ -39,7 +39,7 @@ def certify_batch_without_copies(network):
     """Leaves m0's payment `first` certified and pending, with m1 and m2 down."""
     payer = network[0].nodes[0]
     network[0].require_payment("warm-up", "m1", 1)
-    network[1].nodes[0].process.send_signal(signal.SIGSTOP)
+    stop_process(network[1].nodes[0].process)
     rows = [{"id": "first", "payee": "m1", "amount_minor": "1"}, {"id": "marker", "payee": "m2", "amount_minor": "1"}]
     payer.call_api("POST", "/v1/payments/bulk", {"payments": rows})
     require_value(wait_until(lambda: network[2].nodes[0].read_feed(), 10, 0.01), "m2 receives its payment")

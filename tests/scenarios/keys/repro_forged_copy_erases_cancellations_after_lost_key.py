@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 
+from support.cluster import stop_process
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction, wait_until
 from support.raw_member import RawMember, encode_failure_log
 
@@ -58,7 +59,7 @@ def reproduce_bug():
         with RawMember(network[3].nodes[0].config_file, answer_lock_query):
             # The pause only makes certain that m3 answers first.
             for honest_node in honest_nodes:
-                honest_node.process.send_signal(signal.SIGSTOP)
+                stop_process(honest_node.process)
             node.start()
             require_value(is_answered.wait(30), "m3 gets the lock query")
             time.sleep(0.5)

@@ -10,6 +10,7 @@ import shutil
 import signal
 import time
 
+from support.cluster import stop_process
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
 
 
@@ -31,7 +32,7 @@ def reproduce_bug():
         token = body["token"]
         firm.require_payment("first", payee.name, 1)
         time.sleep(2)
-        node.process.send_signal(signal.SIGSTOP)
+        stop_process(node.process)
         snapshot_directory = shutil.copytree(node.directory / "data", firm.directory / "snapshot")
         node.process.send_signal(signal.SIGCONT)
         require_value(node.call_api("DELETE", "/v1/tokens/leaked")[0] in (200, 204), "the token is revoked")

@@ -11,10 +11,12 @@ import sys
 from support.restore import *
 
 AMOUNT = 5_000
+# The promise needs member 3 to report within this window. On an idle machine it has a leader 7 s after the restore.
+CLOSING_WINDOW = "20s"
 
 
 def reproduce_bug():
-    with Network(block_interval="250ms", closing_window="8s") as network:
+    with Network(block_interval="250ms", closing_window=CLOSING_WINDOW) as network:
         leaders = [network.find_leader(member) for member in range(4)]
 
         def is_settled():
@@ -29,7 +31,7 @@ def reproduce_bug():
         require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "pending", 5), "it is pending")
         backup_directory = None if "--no-backup" in sys.argv else network.back_up_ledger()
         network.set_ledger_link([3], True)
-        require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "settled", 30), "it settles")
+        require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "settled", 42), "it settles")
         network.ledger.replace_both_copies(backup_directory)
         if not IS_CONTROL:
             kill_member(network, 3)

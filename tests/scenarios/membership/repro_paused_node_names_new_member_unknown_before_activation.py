@@ -6,6 +6,7 @@ and the ledger is stopped when it resumes. With --control, version 9 is active.
 
 import threading
 
+from support.cluster import stop_process
 from support.upgrade_network import *
 
 
@@ -19,7 +20,7 @@ def reproduce_bug():
         time.sleep(2)
         follower = next(it for it in firm.nodes if not it.get_status()["node"]["leading"])
         leader = next(it for it in firm.nodes if it.get_status()["node"]["leading"])
-        follower.process.send_signal(signal.SIGSTOP)
+        stop_process(follower.process)
         for index in range(12):
             rows = [
                 {"id": f"leg-{index}-{row}", "payee": "m1", "amount_minor": "1", "memo": "m" * 140}

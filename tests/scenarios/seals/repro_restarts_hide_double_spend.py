@@ -9,8 +9,8 @@ With --power-loss, they all stop at once, so none sees a link end.
 With --relayed, member 4 is cut off from the honest members first, and the payer passes it more than a window of certified batches.
 """
 
-import signal
 
+from support.cluster import stop_process
 from support.seals import *
 
 PAYER, ACCOMPLICE, MAJORITY, RELAYED_COUNT = 5, 6, [0, 1, 2, 3], 20
@@ -37,7 +37,7 @@ def reproduce_fault() -> str | None:
         for member in MAJORITY:
             submit_saved_payment(cluster.members[member][0], "marker", "member-4", 1)
         for member in MAJORITY if "--power-loss" in sys.argv and not IS_CONTROL else []:
-            cluster.members[member][0].process.send_signal(signal.SIGSTOP)
+            stop_process(cluster.members[member][0].process)
         for member in [] if IS_CONTROL else MAJORITY:
             kill_member(cluster, member)
         cluster.partition_members()

@@ -32,6 +32,20 @@ def wait_until(predicate, timeout, interval=0.05):
         time.sleep(interval)
 
 
+def stop_process(process: subprocess.Popen) -> None:
+    """Sends SIGSTOP, and waits up to 5 s for the stop. Until one thread has handled the signal, the others keep running."""
+
+    def is_stopped() -> bool:
+        try:
+            lines = [path.read_text() for path in pathlib.Path(f"/proc/{process.pid}/task").glob("*/stat")]
+        except OSError:
+            return False  # A thread has exited meanwhile.
+        return all(line.rpartition(")")[2].split()[0] in "TtZX" for line in lines)
+
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: process.poll() is not None or is_stopped(), 5, 0.001)
+
+
 def format_time(timestamp):
     return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(timestamp)) + ".%03dZ" % (timestamp % 1 * 1000)
 
@@ -113,7 +127,8 @@ class Server:
 
     def pause(self):
         self.is_paused = self.process is not None
-        self.send_signal(signal.SIGSTOP)
+        if self.process:
+            stop_process(self.process)
 
     def resume(self):
         self.is_paused = False

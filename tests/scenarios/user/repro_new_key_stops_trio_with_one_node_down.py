@@ -12,9 +12,9 @@ With --installed, the configuration names the new key before the command. --cont
 """
 
 import shutil
-import signal
 import sys
 
+from support.cluster import stop_process
 from support.founded_network import IS_CONTROL, Network, print_log, require_value, run_reproduction
 
 REPLICA_COUNT = 2 if "--pair" in sys.argv else 3
@@ -27,7 +27,7 @@ def reproduce_bug():
         firm.separate_owner_key()
         running_nodes = firm.nodes if IS_CONTROL else firm.nodes[:-1]
         if "--paused" in sys.argv:
-            firm.nodes[-1].process.send_signal(signal.SIGSTOP)
+            stop_process(firm.nodes[-1].process)
         elif not IS_CONTROL and not IS_FROZEN:
             firm.nodes[-1].kill()
         firm.require_payment("before", "m1", 100)

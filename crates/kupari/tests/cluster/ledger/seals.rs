@@ -1,10 +1,12 @@
 //! Disk losses that would split a payer's locks for good, or certify two headers at one index.
 
+use axum::http::StatusCode;
 use kupari_client::api::MemberStatus;
 use kupari_devnet::Coalition;
 
 use kupari_types::Header;
 
+use super::stall::start_proxy;
 use super::*;
 use crate::harness::DEPOSIT;
 use crate::scenario::create_uniform_options;
@@ -62,7 +64,16 @@ async fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() {
 #[tokio::test]
 async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
     let options = DevnetOptions { external_members: vec![6], ..create_uniform_options(7, 1) };
-    let cluster = Cluster::start_with(&options).await;
+    let cluster = Cluster::create(&options).await;
+    // Once the cheater is overdue, members 0 and 1 request a handover, which would retire the
+    // forgotten shares. The proxy rejects their transactions.
+    let choose_status =
+        |path: &str| (path == "/v1/transactions").then_some(StatusCode::SERVICE_UNAVAILABLE);
+    let proxy_url = start_proxy(cluster.ledger_url(), choose_status).await;
+    for member in [0, 1] {
+        cluster.edit_config(NodeId::new(member, 0), |config| config.ledger_url = proxy_url.clone());
+    }
+    cluster.up().await.unwrap();
     let mut byzantine = Coalition::start(&cluster).await.unwrap();
     let first = byzantine.sign_payment(2, DEPOSIT).await.unwrap();
     let second = byzantine.sign_payment(4, DEPOSIT).await.unwrap();
@@ -82,8 +93,7 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
         };
         cluster.wait_for_member_status(member, "endorses every honest payer", votes).await;
     }
-    // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`, and
-    // members 0 and 1 would request a handover, which retires the forgotten shares.
+    // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`.
     cluster.partition_members(&[&[2, 3], &[0, 1, 4, 5]]);
     for member in [2, 3] {
         wait_for_connections(&cluster, member, 3).await;

@@ -15,7 +15,7 @@ use crate::harness::{DEPOSIT, expect_failure};
 
 /// Starts a proxy of `server_url` and returns its URL. It answers a request itself if `choose_status`
 /// returns a status for its path.
-async fn start_proxy(
+pub(super) async fn start_proxy(
     server_url: &str,
     choose_status: impl Fn(&str) -> Option<StatusCode> + Send + Sync + 'static,
 ) -> String {
