@@ -6,10 +6,9 @@ import os
 import re
 import sys
 import time
-import traceback
 
 IS_CONTROL = "--control" in sys.argv
-from support.cluster import Cluster, SetupError, format_time, require_value, wait_until
+from support.cluster import Cluster, SetupError, format_time, require_value, run_reproduction, wait_until
 
 START_TIME = time.time()
 
@@ -124,16 +123,3 @@ def replace_node_key(cluster, member):
         cluster.wait_until_ready(cluster.nodes, 90), f"every node is ready after the new key of member {member}"
     )
     submit_saved_payments(nodes[0], [f"after-new-key-{member}"], f"member-{(member + 1) % len(cluster.members)}")
-
-
-def run_reproduction(reproduce_bug):
-    """Exits with 1 if `reproduce_bug` returns a description, 0 if it returns None, and 2 if it raises an exception."""
-    try:
-        description = reproduce_bug()
-    except Exception as error:
-        if not isinstance(error, SetupError):
-            traceback.print_exc(file=sys.stdout)
-        print(f"INCONCLUSIVE: {error}")
-        sys.exit(2)
-    print(f"BUG: {description}" if description else "OK: the promise holds")
-    sys.exit(1 if description else 0)

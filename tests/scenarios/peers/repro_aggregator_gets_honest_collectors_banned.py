@@ -10,8 +10,8 @@ The collector forms the certificate, and sends it to the victim. Member 5 repeat
 import os
 
 from peer_messages import *
-from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
-from support.prelude import PAID_STATUSES, submit_saved_payment
+from support.coalition import IS_CONTROL, require_value, run_reproduction, wait_until
+from support.prelude import submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, VICTIM, TIMEOUT_SECONDS = 6, 5, 0, 30
 COLLECTORS_TAG, COLLECTED_CERTIFICATE_TAG, SKIP_TAG = 52, 53, b"\x01"
@@ -71,25 +71,7 @@ def reproduce_fault():
         previous = cluster.signer.network_id
         for collector in range(1, DISHONEST):
             previous = certify_skip(cluster, collector, collector, previous)
-        cluster.coalition.kill()
-        bans = [
-            (node, line)
-            for node, line in cluster.list_log_lines("ignoring a faulty")
-            if f"member-{DISHONEST}" not in line
-        ]
-        for node, line in bans:
-            print_log(f"member {node.member}:", line[-100:])
-        start = time.monotonic()
-        is_saved = wait_until(
-            lambda: victim.submit_payment("after", "member-1", 1, wait=1).body.get("status") in PAID_STATUSES,
-            TIMEOUT_SECONDS,
-        )
-        outcome = f"was {'saved' if is_saved else 'not saved'} after {time.monotonic() - start:.1f} s"
-        print_log("the victim's payment", outcome)
-        if not bans:
-            require_value(is_saved, "the victim can pay")
-            return None
-        return f"honest member {VICTIM} banned {len(bans)} honest members, and its next payment {outcome}"
+        return describe_honest_bans(cluster, victim, TIMEOUT_SECONDS)
 
 
 run_reproduction(reproduce_fault)

@@ -10,8 +10,8 @@ fetches the bundle from the others. Member 3 does that four times, and disconnec
 import os
 
 from peer_messages import *
-from support.coalition import IS_CONTROL, print_log, require_value, run_reproduction, wait_until
-from support.prelude import PAID_STATUSES, submit_saved_payment
+from support.coalition import IS_CONTROL, run_reproduction
+from support.prelude import submit_saved_payment
 
 MEMBER_COUNT, DISHONEST, VICTIM, ROUND_COUNT, TIMEOUT_SECONDS = 4, 3, 0, 4, 30
 BATCH_COUNT, ROW_COUNT, PAYEE_STRIDE, FIRST_LIGHT_ID, MAX_U32 = 63, 4_096, 2**19 + 1, 2**16, 2**32 - 1
@@ -68,25 +68,7 @@ def reproduce_fault():
             time.sleep(2)
             cluster.send_messages([VICTIM], *encode_notice_and_shard(root, bundle, b"\xff"))
             time.sleep(2)
-        cluster.coalition.kill()
-        bans = [
-            (node, line)
-            for node, line in cluster.list_log_lines("ignoring a faulty")
-            if f"member-{DISHONEST}" not in line
-        ]
-        for node, line in bans:
-            print_log(f"member {node.member}:", line[-100:])
-        start = time.monotonic()
-        is_saved = wait_until(
-            lambda: victim.submit_payment("after", "member-1", 1, wait=1).body.get("status") in PAID_STATUSES,
-            TIMEOUT_SECONDS,
-        )
-        outcome = f"was {'saved' if is_saved else 'not saved'} after {time.monotonic() - start:.1f} s"
-        print_log("the victim's payment", outcome)
-        if not bans:
-            require_value(is_saved, "the victim can pay")
-            return None
-        return f"honest member {VICTIM} banned {len(bans)} honest members, and its next payment {outcome}"
+        return describe_honest_bans(cluster, victim, TIMEOUT_SECONDS)
 
 
 run_reproduction(reproduce_fault)

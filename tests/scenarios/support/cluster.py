@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 import urllib.parse
 
 Response = collections.namedtuple("Response", "status body raw headers start end")
@@ -424,12 +425,14 @@ class Cluster:
         return remaining_nodes
 
 
-def run_reproduction(reproduce_fault):
-    """Exits with 1 if `reproduce_fault` returns a description, 0 if it returns None, and 2 without a verdict."""
+def run_reproduction(reproduce_bug):
+    """Exits with 1 if `reproduce_bug` returns a description, 0 if it returns none, and 2 if it raises an exception."""
     try:
-        description = reproduce_fault()
-    except SetupError as error:
+        description = reproduce_bug()
+    except Exception as error:
+        if not isinstance(error, SetupError):
+            traceback.print_exc(file=sys.stdout)
         print(f"INCONCLUSIVE: {error}")
         sys.exit(2)
-    print(f"FAULT: {description}" if description else "OK: the fault did not occur")
+    print(f"BUG: {description}" if description else "OK: the promise holds")
     sys.exit(1 if description else 0)

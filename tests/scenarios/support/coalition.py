@@ -10,11 +10,10 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
 
 sys.dont_write_bytecode = True
 from support.byzantine_script import execute_command, start_script
-from support.cluster import Cluster, SetupError, require_value, wait_until
+from support.cluster import Cluster, SetupError, require_value, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
@@ -97,16 +96,3 @@ class ByzantineCluster(Cluster):
 
 def get_waiting_reason(node):
     return node.get_status().get("waiting_on")
-
-
-def run_reproduction(reproduce_fault):
-    """Exits with 1 if `reproduce_fault` returns a description, 0 if it returns None, and 2 if it raises an exception."""
-    try:
-        description = reproduce_fault()
-    except Exception as error:
-        if not isinstance(error, SetupError):
-            traceback.print_exc()
-        print(f"INCONCLUSIVE: {error}")
-        sys.exit(2)
-    print(f"FAULT: {description}" if description else "OK: the promise holds")
-    sys.exit(1 if description else 0)

@@ -5,11 +5,19 @@ import pathlib
 import shutil
 import sys
 import time
-import traceback
 
 sys.dont_write_bytecode = True
 
-from support.cluster import Cluster, Server, SetupError, find_example, format_time, require_value, wait_until
+from support.cluster import (
+    Cluster,
+    Server,
+    SetupError,
+    find_example,
+    format_time,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 from support.devnet import preload_faketime, set_clock_offset
 from support.network import Proxy, print_log
 from support.operations import allocate_address, set_config_values
@@ -174,16 +182,3 @@ def retry_setup(reproduce_bug, attempt_count=4):
         except SetupError as error:
             print_log("repeating the set-up:", error)
     return reproduce_bug()
-
-
-def run_reproduction(reproduce_bug):
-    """Exits with 1 if `reproduce_bug` returns a description, 0 if it returns none, and 2 if it raises an exception."""
-    try:
-        description = reproduce_bug()
-    except Exception as error:
-        if not isinstance(error, SetupError):
-            traceback.print_exc(file=sys.stdout)
-        print(f"INCONCLUSIVE: {error}")
-        sys.exit(2)
-    print(f"BUG: {description}" if description else "OK: the promise holds")
-    sys.exit(1 if description else 0)

@@ -4,11 +4,10 @@ import os
 import pathlib
 import re
 import sys
-import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from support.cluster import format_time
+from support.cluster import format_time, run_reproduction
 from support.ledger_network import *
 from support.steps import create_backup, kill_member, restore_member, restore_node, start_member
 
@@ -173,16 +172,3 @@ def restore_ledger_from_nodes(network, surviving_nodes):
                 f"member {nodes[0].member} after the restore:",
                 nodes[0].call_api("GET", "/readyz").body.get("detail", "ready"),
             )
-
-
-def run_reproduction(reproduce_bug):
-    """Exits with 1 if `reproduce_bug` returns a description, 0 if it returns None, and 2 if it raises an exception."""
-    try:
-        description = reproduce_bug()
-    except Exception as error:
-        if not isinstance(error, SetupError):
-            traceback.print_exc(file=sys.stdout)
-        print(f"INCONCLUSIVE: {error}")
-        sys.exit(2)
-    print(f"BUG: {description}" if description else "OK: the promise holds")
-    sys.exit(1 if description else 0)
