@@ -1,6 +1,6 @@
 # Independent record check of pipelining, format 3, departures and spending controls
 
-A tester who wrote none of the code recorded what clients sent and got back on devnets of 4 to 7 members, while nodes were killed, paused, cut off, wiped and restored.
+A model that wrote none of the code recorded what clients sent and got back on devnets of 4 to 7 members, while nodes were killed, paused, cut off, wiped and restored.
 The build pipelined 16 headers, and preceded the last changes of the pace and of the daily limit's clock. No money was lost or paid twice.
 
 | Promise | Evidence |

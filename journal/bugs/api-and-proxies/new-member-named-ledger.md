@@ -11,6 +11,6 @@ The other direction had the same mistake: a lagging node called an admitted paye
 
 **Cost.** One message per sibling and change of the roster. A misspelled payee gets 503 instead of 4xx from a node that is catching up.
 
-**What failed.** The first rule for version 8 forwarded calls once a node had any ledger block. A second tester paused a follower during an admission, and got the name `(unknown)`.
+**What failed.** The first rule for version 8 forwarded calls once a node had any ledger block. A second model paused a follower during an admission, and got the name `(unknown)`.
 
 **Tests.** The scenario `record/returning_node_calls_new_member_ledger`.

@@ -1,6 +1,6 @@
 # A payee with only an imported receipt cannot settle alone
 
-**Found by** a model that read the brief against the code.
+**Found by** a model that read the promises against the code.
 
 **How it shows.** A payee that was cut off imports a receipt, and every other member stops. `kupari settle` says that it lacks the payment.
 

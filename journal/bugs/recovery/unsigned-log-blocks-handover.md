@@ -9,4 +9,4 @@ By reading, an owner that replaced its key during the handover could do the same
 
 **Fix.** A signed copy is never replaced by an unsigned one, and an unsigned one ranks as key version 0. So a stored copy only moves up in one total order, and always satisfies its offer.
 
-**Tests.** `unsigned_log_leaves_an_offered_copy_signed`, `copy_under_a_later_key_satisfies_an_offer_although_it_is_shorter_than_an_unsigned_one`. The tester's script on ten real members now passes too.
+**Tests.** `unsigned_log_leaves_an_offered_copy_signed`, `copy_under_a_later_key_satisfies_an_offer_although_it_is_shorter_than_an_unsigned_one`. The finder's script on ten real members now passes too.

@@ -12,6 +12,6 @@ Blocking every election while the counts differ was simpler, but would have stop
 
 **Cost.** The member does not pay while the remaining node restarts. Removing a dead sole writer needs `lost_replicas = [1]`.
 
-**A second tester** lost the queue twice more. A remaining node with an empty disk had no pair's log, so it never read the register; it now does if the member has ever changed its addresses. And the start asked the ledger twice, and forgot the first answer if the second was slow. A trio that becomes a pair still loses what only the removed node and a lost disk had, which is a loss of two disks.
+**A second model** lost the queue twice more. A remaining node with an empty disk had no pair's log, so it never read the register; it now does if the member has ever changed its addresses. And the start asked the ledger twice, and forgot the first answer if the second was slow. A trio that becomes a pair still loses what only the removed node and a lost disk had, which is a loss of two disks.
 
 **Tests.** `removed_node_does_not_take_over_but_a_listed_one_does`, `only_address_waits_while_the_removed_node_has_the_only_complete_log`, and the scenario `membership/reducing_a_pair_loses_queued_payments`.

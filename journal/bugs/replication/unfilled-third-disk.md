@@ -28,5 +28,5 @@ An excluded node with an empty or restored log is now admitted, refilled and pro
 The cost is that the trio waits for its second node if that dies during the refill, as it does while the third is down. A node that returns with its log is still released at once.
 `loss_of_either_disk_is_no_rollback_at_any_step_of_an_excluded_nodes_refill` loses each disk at each of 40 steps.
 
-The case with a restart is in [the fault model](../../decisions/fault-model.md). A third design was considered for it: a durable exclusion only of a node that was never filled. It hides a true rollback even without a mistake, because a
+The case with a restart is a known issue, whose [fix was not built](../../decisions/fault-model.md#fixes-that-were-not-built). A third design was considered for it: a durable exclusion only of a node that was never filled. It hides a true rollback even without a mistake, because a
 volume snapshot keeps it: `copy_from_before_the_third_disk_was_filled_is_a_rollback_beside_two_empty_disks` has that run.

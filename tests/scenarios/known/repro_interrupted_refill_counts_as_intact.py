@@ -1,12 +1,14 @@
 # fixed:
 # fixed: --replace
 # fixed: --restore
+# fixed: --receipt-backup
 """A node that restarts during its refill counts as intact, so a lost write quorum is no rollback.
 
 Node 2 of the honest member 2 is down while the dishonest member 3 pays member 0. The follower of member 2 is then rebuilt from an empty
 directory over a 5 Mbit/s link. The leader's machine dies during the refill, and the operator declares it lost, which restarts the
 follower. Member 3, from a copy of its own directories, pays the same deposit to member 1.
 `--restore` rebuilds the follower from a backup. `--replace` replaces the dead leader by an empty node instead of declaring it lost.
+`--receipt-backup` keeps the default settings, with which one snapshot refills the follower.
 `--control` lets the leader die before the refill begins, so that the member has lost more data.
 """
 
@@ -19,6 +21,12 @@ def get_durable_offset(node):
     with contextlib.suppress(FileNotFoundError):
         return int.from_bytes((directory / "durable-end").read_bytes()[16:24], "little")
     return max([len(path.read_bytes().rstrip(b"\0")) for path in directory.glob("log-[01]")], default=0)
+
+
+def has_refill_begun(follower, proxies):
+    if "--receipt-backup" in sys.argv:
+        return sum(proxy.limited_byte_count for proxy in proxies) > 300_000
+    return get_durable_offset(follower) > 50_000
 
 
 def reproduce_bug():
@@ -51,7 +59,7 @@ def reproduce_bug():
             proxy.bytes_per_second = 625_000
         if not IS_CONTROL:
             follower.start()
-            require_value(wait_until(lambda: get_durable_offset(follower) > 50_000, 20, 0.005), "the refill begins")
+            require_value(wait_until(lambda: has_refill_begun(follower, proxies), 20, 0.005), "the refill begins")
         leader.kill()
         follower.kill()
         print_log(f"log bytes: leader {get_durable_offset(leader)}, follower {get_durable_offset(follower)}")

@@ -39,9 +39,13 @@ def reproduce_bug() -> str | None:
         network.wait_for_blocks(6)
         relay_count = len(find_log_lines(network.nodes[2], RELAY_MESSAGE))
         holder.start()
-        wait_until(
-            lambda: holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT).status == 202, 5
-        )
+
+        def is_payment_accepted():
+            response = holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT)
+            connected_count = (holder.get_status().get("member_status") or {}).get("connected_member_count")
+            return response.status == 202 and connected_count == 4
+
+        require_value(wait_until(is_payment_accepted, 30), "member 3 has its links, and accepts the payment")
         is_relayed = wait_until(
             lambda: len(find_log_lines(network.nodes[2], RELAY_MESSAGE)) > relay_count, 20 if has_restarted else 8
         )

@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --replaced-key
-"""Anyone can submit proof of a conflict, and the cheater's bond is slashed (the brief, and `kupari challenge --evidence --genesis`).
+"""Anyone can submit proof of a conflict, and the cheater's bond is slashed (`kupari challenge --evidence --genesis`).
 
 An admitted firm shows member-0 a double spend while the ledger is down. member-0 stops and exports the evidence. An outsider submits it
 with the genesis file, beside which is the signed roster. With --replaced-key, the cheater is a founder that has replaced its node key.

@@ -1,8 +1,11 @@
+# fixed:
+# open: --forgotten-id
 """Without --forget-ids, `kupari ledger restore` fails or keeps every id that the ledger knew.
 
 The ledger is backed up after 100 credits, and loses its disk after 1,100. The backup is not at hand, so it is restored with
 --forget-ids, which forgets credits 0 to 75. After 50 more credits, it is restored from the backup without that option.
 Credits 100 to 125 are in neither the backup nor the latest 1,024. With --control, the first restore is left out.
+With --forgotten-id, credit 0 is repeated after the first restore, and must not move funds again.
 """
 
 from support.restore import *
@@ -20,6 +23,10 @@ def reproduce_bug():
             network.ledger.replace_both_copies()
             network.require_restore("--forget-ids")
             network.ledger.start()
+        if "--forgotten-id" in sys.argv:
+            submit_credits(network, credit_ids[:1])
+            wallet = list_account_values(network, "wallet_minor")[1]
+            return None if wallet == 1_100 else f"1100 credits of 1 and a repeat have made wallet_minor {wallet}"
         submit_credits(network, credit_ids[1_100:] + credit_ids[100:126])
         require_value(
             list_account_values(network, "wallet_minor")[1] == 1_150,

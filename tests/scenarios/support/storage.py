@@ -34,15 +34,16 @@ def fill_history(node, request_count=8):
 
 
 class RateLimitedProxy(Proxy):
-    """Limits each direction of each connection to `bytes_per_second`, if that is set."""
+    """Limits each direction of each connection to `bytes_per_second`, if that is set, and then counts the bytes."""
 
-    bytes_per_second = None
+    bytes_per_second, limited_byte_count = None, 0
 
     def copy_bytes(self, source, destination, is_response):
         with contextlib.suppress(OSError):
             while (data := source.recv(8192)) and self.mode != "close":
                 if self.bytes_per_second:
                     time.sleep(len(data) / self.bytes_per_second)
+                    self.limited_byte_count += len(data)
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

@@ -106,6 +106,25 @@ fn single_node_pair_and_trio_pay_within_five_blocks_of_each_replacement() -> Out
 }
 
 #[test]
+#[should_panic(expected = "blocks for its first payment")]
+fn new_key_pays_within_five_blocks_while_a_handover_is_stalled() {
+    let count_blocks = || -> Outcome<u64> {
+        let (mut simulation, member) = (start_with_cheater(7)?, AccountId(6));
+        simulation.crash_member(PAYEE);
+        simulation.propose_next_batch(&[(PAYEE, DEPOSIT)], &[1, 3, 4, 5].map(AccountId))?;
+        simulation.pass_motion(Motion::SetFaultTolerance(3))?;
+        simulation.start_member(PAYEE)?;
+        simulation.wait_for_epoch(1)?;
+        simulation.rotate_keys(member, 0)?;
+        let start_height = simulation.ledger.view().height;
+        simulation.pay_and_wait(member, PAYEE)?;
+        Ok(simulation.ledger.view().height - start_height)
+    };
+    let block_count = count_blocks().unwrap();
+    assert!(block_count <= 5, "the new key needed {block_count} blocks for its first payment");
+}
+
+#[test]
 fn thief_raises_the_alarm_and_pays_nothing_after_the_freeze() -> Outcome {
     let mut simulation = start_with_cheater(7)?;
     simulation.pay_and_wait(PAYER, PAYEE)?;
