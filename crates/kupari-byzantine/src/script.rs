@@ -84,7 +84,8 @@ pub async fn run_script(args: Args) -> Result<()> {
         return relay_raw_messages(&links, default_member).await;
     }
     let ledger_url = args.ledger_url.as_ref().unwrap_or(&setups[0].config.ledger_url);
-    let ledger = LedgerClient::new(ledger_url, membership.clone())?.into();
+    // A script may have only frozen or replaced keys.
+    let ledger = LedgerClient::new(ledger_url, membership.clone())?.into_devnet_observer().into();
     let setups = setups.into_iter().map(|setup| (setup.member, setup)).collect();
     let mut interpreter = Interpreter {
         positions: vec![ChainPosition::Start(Cut::new(&membership))],

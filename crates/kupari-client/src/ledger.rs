@@ -90,7 +90,7 @@ pub struct LedgerClient {
 }
 
 impl LedgerClient {
-    /// Creates a client of the ledger at `base_url`. It connects on first use. Except on a devnet, an
+    /// Creates a client of the ledger at `base_url`. It connects on first use. An
     /// `http` URL of another machine is used with TLS.
     pub fn new(base_url: &str, membership: Arc<Membership>) -> Result<Self, LedgerError> {
         let connection = Connection::new(base_url, membership.clone())?;
@@ -100,6 +100,12 @@ impl LedgerClient {
     /// Reads with the credentials of `keys`: those of a member, the issuer or the ledger.
     pub fn with_keys(self, keys: Arc<SecretKeys>) -> Self {
         Self { connection: self.connection.with_keys(keys), ..self }
+    }
+
+    /// Reads a devnet's ledger without credentials. It is for test tools that have no current key.
+    pub fn into_devnet_observer(mut self) -> Self {
+        self.connection.is_strict = false;
+        self
     }
 
     /// Returns a verified height that was the latest at some time during this call, if `nonce` is

@@ -57,9 +57,6 @@ impl FormerMembers {
         create_last_block: impl Fn() -> LastBlock,
     ) {
         let genesis = membership.config.genesis();
-        if genesis.is_devnet() {
-            return;
-        }
         let delay =
             MAX_WINDOW_DELAY_BLOCKS.saturating_add(genesis.parameters.challenge_window_blocks);
         for member in view.list_former_members(membership).iter() {

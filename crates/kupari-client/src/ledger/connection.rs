@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kupari_types::Membership;
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::api::compute_transfer_time;
+use kupari_types::ledger::api::{STRICT_ACCESS_HEADER, compute_transfer_time};
 use kupari_types::ledger::{
     Credential, FORMAT_VERSION_HEADER, NEWEST_FORMAT_VERSION, check_active_version,
 };
@@ -34,6 +34,8 @@ pub(super) struct Connection {
     base_url: String,
     membership: Arc<Membership>,
     keys: Option<Arc<SecretKeys>>,
+    /// Whether requests have [`STRICT_ACCESS_HEADER`].
+    pub is_strict: bool,
     /// The answer to the ledger's latest challenge.
     credential: Arc<Mutex<Option<Credential>>>,
     /// The multiple of [`compute_transfer_time`] that a large body gets.
@@ -47,14 +49,14 @@ impl Connection {
         let http = create_pool(&membership)?;
         // An invalid URL fails here, so that every later request can be cloned.
         http.get(base_url).build()?;
-        let tls_url =
-            convert_to_tls_url(base_url).filter(|_| !membership.config.genesis().is_devnet());
+        let tls_url = convert_to_tls_url(base_url);
         let base_url = tls_url.as_ref().map_or(base_url, Url::as_str).trim_end_matches('/').into();
         Ok(Self {
             pool: Arc::new(http.into()),
             base_url,
             membership,
             keys: None,
+            is_strict: true,
             credential: Arc::default(),
             upload_slowdown: Arc::new(1.into()),
             active_version: Arc::new(NEWEST_FORMAT_VERSION.into()),
@@ -130,6 +132,9 @@ impl Connection {
         timeout: Duration,
     ) -> Result<Response, LedgerError> {
         let mut request = request.try_clone().expect("no body is a stream");
+        if self.is_strict {
+            request = request.header(STRICT_ACCESS_HEADER, "1");
+        }
         if let Some(credential) = credential {
             request = request.header(AUTHORIZATION, credential.to_string());
         }

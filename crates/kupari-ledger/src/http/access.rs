@@ -1,5 +1,8 @@
 //! Who may read the ledger: the members, the issuer and the ledger's operator, over TLS.
-//! A light account or a former member reads only its own state and other accounts' names. Anyone may read a devnet's.
+//! A light account or a former member reads only its own state and other accounts' names.
+//!
+//! A devnet's ledger applies the same rules to every node and command of this release. It stays open to other clients,
+//! as release 0.8.0 has documented, and as its programs need.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +13,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use kupari_types::ledger::Credential;
+use kupari_types::ledger::api::STRICT_ACCESS_HEADER;
 use kupari_types::{AccountId, Digest, Domain, LatestMembership};
 use tokio::time::Instant;
 
@@ -66,7 +70,8 @@ impl AccessControl {
         let credential = header.and_then(|header| Credential::parse(header.to_str().ok()?));
         let reader = credential.and_then(|credential| self.find_reader(&credential));
         let is_confidential = request.extensions().get() == Some(&Channel::Confidential);
-        if self.membership.get().config.genesis().is_devnet() {
+        let is_strict = request.headers().contains_key(STRICT_ACCESS_HEADER);
+        if !is_strict && self.membership.get().config.genesis().is_devnet() {
             Ok(reader.unwrap_or(Reader(None)))
         } else if is_confidential || self.allows_plaintext {
             reader.ok_or_else(|| self.create_challenge())

@@ -13,6 +13,8 @@ use crate::{AccountId, Digest, Domain, Membership};
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The request header of `GET /v1/height` that has the id of a member whose abstention the answer ends.
 pub const ABSTAINER_HEADER: &str = "kupari-abstainer";
+/// The request header with which a client gets the access rules of a real network on a devnet too.
+pub const STRICT_ACCESS_HEADER: &str = "kupari-strict-access";
 /// The request header of `POST /v1/updates` that has the digest of the block `after`.
 pub const BLOCK_DIGEST_HEADER: &str = "kupari-block-digest";
 /// The lowest rate that a client expects of a body, until an upload has timed out.

@@ -1,7 +1,9 @@
 //! An honest member's commands, and automatic settlement.
 
 use kupari_client::api::ReceiptDocument;
+use kupari_client::{LedgerClient, LedgerError, TrustRoots, create_http_client};
 use kupari_types::ledger::AccountStatus;
+use kupari_types::ledger::api::Problem;
 
 use super::*;
 use crate::harness::{DEPOSIT, expect_failure};
@@ -27,6 +29,23 @@ async fn deposit_funds_a_queued_payment_and_withdrawal_is_paid_out() {
         (u128::from(DEPOSIT) + 700, 150)
     );
     assert_eq!(accounts[1].settled_minor, u128::from(2 * DEPOSIT + 500));
+}
+
+#[tokio::test]
+async fn devnet_requires_credentials_of_this_release_and_stays_open_to_other_clients() {
+    let cluster = Cluster::start(1).await;
+    let client = LedgerClient::new(cluster.ledger_url(), cluster.membership().clone()).unwrap();
+    let unknown_keys = kupari_types::crypto::SecretKeys::from_seed(&[7; 32]);
+    for client in [client.clone(), client.clone().with_keys(unknown_keys.into())] {
+        match client.get_accounts().await {
+            Err(LedgerError::Refused(problem)) => assert_eq!(problem.code, Problem::UNAUTHORIZED),
+            result => panic!("expected a refusal, got {result:?}"),
+        }
+    }
+    client.with_keys(cluster.read_keys(0).unwrap().into()).get_accounts().await.unwrap();
+    let url = format!("{}/v1/accounts", cluster.ledger_url());
+    let response = create_http_client(&TrustRoots::None).unwrap().get(url).send().await.unwrap();
+    assert_eq!(response.status(), 200);
 }
 
 #[tokio::test]
