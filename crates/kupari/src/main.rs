@@ -20,9 +20,14 @@ mod sibling_probe;
 use std::process::ExitCode;
 
 use clap::Parser;
+use kupari_node::transport::DuplicateNodeError;
 
 use self::commands::Command;
 use self::logging::Logger;
+
+/// `EX_CONFIG`, after which the node's systemd unit does not restart it. A duplicate that kept retrying would
+/// replace the original at that one's next restart.
+const DUPLICATE_NODE_STATUS: u8 = 78;
 
 /// A node allocates and frees several small values for every batch of every member.
 #[global_allocator]
@@ -51,7 +56,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logger.report_error(&error);
-            ExitCode::FAILURE
+            match error.is::<DuplicateNodeError>() {
+                true => DUPLICATE_NODE_STATUS.into(),
+                false => ExitCode::FAILURE,
+            }
         }
     }
 }

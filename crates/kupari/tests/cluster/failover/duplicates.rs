@@ -34,6 +34,12 @@ async fn assert_copy_is_refused(cluster: &Cluster, node: NodeId, is_confirmed: b
     let log = String::from_utf8_lossy(&output.stderr);
     let expected = format!("another process already runs as replica {}", node.replica);
     assert!(!output.status.success() && log.contains(&expected), "{log}");
+    let unit = include_str!("../../../../../packaging/kupari-node.service");
+    let setting = format!("RestartPreventExitStatus={}", output.status.code().unwrap());
+    assert!(
+        unit.lines().any(|line| line == setting),
+        "systemd restarts the copy without {setting}"
+    );
     // The next copy must not inherit a restore marker.
     std::fs::remove_dir_all(process.get_data_directory().with_extension("copy")).unwrap();
 }
