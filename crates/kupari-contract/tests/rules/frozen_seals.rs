@@ -3,8 +3,10 @@
 use kupari_contract::DENIAL_BLOCK_COUNT;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{ClaimReport, OwnerAction, Transaction};
-use kupari_types::{AccountId, Batch, Cut};
+use kupari_types::ledger::{
+    ClaimReport, OwnerAction, OwnerRequest, SignedTransaction, Transaction,
+};
+use kupari_types::{AccountId, Batch, Cut, KeyProof, NodeKeys};
 
 use crate::fixture::*;
 
@@ -70,6 +72,29 @@ fn batch_that_only_the_thief_holds_is_neither_executed_nor_reserved() {
         seal.report_claims(HONEST_INDEXES, &[]);
         assert_eq!(seal.get_outcome(), (0, None));
     }
+}
+
+/// A dishonest member may have reported the batch to the payer's recovery.
+#[test]
+fn batch_that_the_payer_submits_with_its_new_key_needs_claims_too() {
+    let mut seal = FrozenSeal::new();
+    let [owner_keys, keys] = [1, 2].map(|byte| SecretKeys::from_seed(&[byte; 32]));
+    let (fixture, rival) = (&mut seal.fixture, [seal.thefts[1].clone()]);
+    let membership = fixture.network.membership.clone();
+    let node_keys =
+        NodeKeys::new(&keys.create_member_record(String::new(), 0, 0), &keys, Vec::new());
+    let proof = KeyProof::new(&membership, PAYER, &node_keys, &keys);
+    let action = OwnerAction::ChangeNodeKey { owner_key: None, node_keys: Some(node_keys.into()) };
+    let request = OwnerRequest::new(&membership, fixture.ledger.view(), PAYER, action);
+    let signed = request.sign(&membership, &owner_keys);
+    fixture.assert_applied(PAYEE, Transaction::create_owner_request(signed, Some(proof), 9));
+
+    let height = fixture.get_height();
+    let locks = SignedTransaction::sign(&membership, PAYER, &keys, height, create_locks(&rival));
+    fixture.ledger.submit_transaction(locks).unwrap();
+    fixture.produce_block();
+    seal.report_claims(HONEST_INDEXES, &[]);
+    assert_eq!(seal.get_outcome(), (0, None));
 }
 
 #[test]
