@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::Config;
 use crate::clock::{BlockClock, Reading};
 use crate::former_members::{FormerMembers, LastBlock};
-use crate::lost_blocks::ChainEvidence;
+use crate::lost_blocks::{ChainEvidence, DigestFile};
 use crate::mirror::MirroredStore;
 use crate::rebase::rebase_chain;
 use crate::rollback::RollbackDetector;
@@ -321,6 +321,7 @@ impl Chain {
 pub(crate) struct Producer {
     shared: Arc<Shared>,
     chain: Chain,
+    digest_file: DigestFile,
     /// Whether more than f members had asked for the previous block, if this process produced it.
     was_followed: Option<bool>,
     /// Whether the latest settlement of the loaded chain may be a gap.
@@ -349,6 +350,7 @@ impl Producer {
         );
         let former_members = FormerMembers::new(&config.data_directory);
         publication.update_former_members(&membership, &former_members);
+        let digest_file = DigestFile::new(&config.data_directory);
         let shared = Shared {
             former_members,
             keys,
@@ -357,12 +359,18 @@ impl Producer {
             store,
             publication: watch::Sender::new(publication),
             followers: Mutex::default(),
-            evidence: Mutex::new(ChainEvidence::new(view.height)),
+            evidence: Mutex::new(ChainEvidence::new(&view, &digest_file)),
             mempool: Mutex::new(Mempool::new(membership.clone(), view)),
             clock: Mutex::new(clock),
             membership: LatestMembership::new(membership),
         };
-        Ok(Self { shared: Arc::new(shared), chain, was_followed: None, is_gap_check_due: true })
+        Ok(Self {
+            shared: Arc::new(shared),
+            chain,
+            digest_file,
+            was_followed: None,
+            is_gap_check_due: true,
+        })
     }
 
     pub(crate) fn get_shared(&self) -> Arc<Shared> {
@@ -507,6 +515,7 @@ impl Producer {
         self.shared.lock_clock().set_committee(&membership.get().committee);
         publication.update_former_members(membership.get(), &self.shared.former_members);
         self.shared.lock_evidence().add_block(&publication.view);
+        self.digest_file.write_digest(&publication.view);
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(executed);

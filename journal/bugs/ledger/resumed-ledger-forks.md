@@ -18,7 +18,9 @@ The threshold is f + 1 so that Byzantine members can neither hide the absence no
 **The first block.** It is produced before the absence can be known, and a ledger that at most f members follow never changes its run. A digest per block in the lineage [was rejected](../../decisions/ledger-restore.md).
 But a resumed process remembers the digests of the blocks that it has produced. So a node sends its block's digest in an HTTP header, and presents its view if that differs. The ledger then stops, and refuses to start.
 
-**What remains.** The digests are not stored, so the fork goes unnoticed if the resumed process restarts before such a node connects. A restore cannot tell the two chains apart, and may continue the longer one.
+The last 65,536 digests are also in a ring buffer on the ledger's disk, so they outlast a restart. That costs one unsynced write per block, and 3.4 MB.
+
+**What remains.** The mirror lacks those digests, so the fork goes unnoticed if the resumed ledger loses its disk, or that write in a power loss, before such a node connects. The mirrored `history/` cannot replace them: it hashes the signed files, which no node sees. A restore cannot tell the two chains apart, and may continue the longer one.
 Its last step, the repeat of recent credits and deposits, covers the lost block.
 
-**Tests.** `resumed_pair_that_passes_*` failed without the first fix. `resumed_pair_that_lacks_only_one_block_is_noticed` was an expected failure, and `ledger_that_has_reused_the_id_of_a_block_*` checks the second fix through HTTP.
+**Tests.** `resumed_pair_that_passes_*` failed without the first fix. `resumed_pair_that_lacks_only_one_block_is_noticed` was an expected failure, and `ledger_that_has_reused_the_id_of_a_block_*` checks the second fix through HTTP. `resumed_pair_*_after_a_restart` and `stored_digests_refuse_no_block_of_the_chain` check the ring buffer.

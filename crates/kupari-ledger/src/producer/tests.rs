@@ -117,13 +117,19 @@ async fn resumed_ledger_confirms_no_stale_height() {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Restart {
+    WithDisk,
+    WithEmptyDisk,
+}
+
 /// Takes a snapshot of both machines while `follower_count` of four members follow the ledger. All then
 /// follow it for `lost_block_count` blocks. The snapshots pass their height while only one reaches them.
-/// With `restarts`, another process then continues their chain.
+/// With a `restart`, another process then continues their chain.
 async fn is_double_rollback_noticed(
     follower_count: u32,
     lost_block_count: u64,
-    restarts: bool,
+    restart: Option<Restart>,
 ) -> bool {
     let machines = TestMachines::new();
     let original = machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
@@ -133,7 +139,10 @@ async fn is_double_rollback_noticed(
     let resumed = machines.take_snapshot(&original, mirror).await;
     let latest = original.produce_blocks(4..4 + lost_block_count, 4).await.get_view();
     let mut resumed = resumed.produce_blocks(10..12 + lost_block_count, 1).await;
-    if restarts {
+    if let Some(restart) = restart {
+        if restart == Restart::WithDisk {
+            machines.copy_disk("snapshot", "restarted");
+        }
         resumed = machines.start_producer("restarted", mirror).await;
     }
     let (fork, block) = (resumed.get_view(), latest.get_block_id());
@@ -146,7 +155,7 @@ async fn is_double_rollback_noticed(
 #[tokio::test]
 async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
     for follower_count in [0, 4] {
-        assert!(is_double_rollback_noticed(follower_count, 2, true).await);
+        assert!(is_double_rollback_noticed(follower_count, 2, Some(Restart::WithEmptyDisk)).await);
     }
 }
 
@@ -154,15 +163,53 @@ async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
 #[tokio::test]
 async fn resumed_pair_that_lacks_only_one_block_is_noticed() {
     for follower_count in [0, 4] {
-        assert!(is_double_rollback_noticed(follower_count, 1, false).await);
+        assert!(is_double_rollback_noticed(follower_count, 1, None).await);
     }
 }
 
-/// A known issue: only the resumed process has the digests of its blocks.
+#[tokio::test]
+async fn resumed_pair_that_lacks_only_one_block_is_noticed_after_a_restart() {
+    for follower_count in [0, 4] {
+        assert!(is_double_rollback_noticed(follower_count, 1, Some(Restart::WithDisk)).await);
+    }
+}
+
+/// A stale or damaged digest would stop a ledger that has lost nothing.
+#[tokio::test]
+async fn stored_digests_refuse_no_block_of_the_chain() {
+    let machines = TestMachines::new();
+    let mirror = machines.start_mirror("mirror").await;
+    let mut producer = machines.start_producer("ledger", mirror).await;
+    let mut views = Vec::new();
+    for time_ms in 1..5 {
+        producer = producer.produce_blocks(time_ms..time_ms + 1, 4).await;
+        views.push(producer.get_view());
+    }
+    let other = machines.start_producer("other", machines.start_mirror("other-mirror").await).await;
+    other.produce_blocks(11..15, 4).await;
+    let read_file = |name| std::fs::read(machines.directory.path().join(name)).unwrap();
+    let intact = read_file("ledger/block-digests");
+    let mut damaged = intact.clone();
+    *damaged.last_mut().unwrap() ^= 1;
+    for (index, contents) in [intact, damaged, read_file("other/block-digests")].iter().enumerate()
+    {
+        let name = format!("restarted-{index}");
+        machines.copy_disk("ledger", &name);
+        std::fs::write(machines.directory.path().join(&name).join("block-digests"), contents)
+            .unwrap();
+        let restarted = machines.start_producer(&name, mirror).await;
+        let (shared, latest) = (&restarted.shared, restarted.get_view());
+        for view in &views {
+            assert!(shared.has_block(&latest, view.get_block_id(), Some(view.block_digest)));
+        }
+    }
+}
+
+/// A known issue: the mirror lacks the digests of the blocks.
 #[tokio::test]
 #[should_panic(expected = "members follow a ledger that lacks their block")]
-async fn resumed_pair_that_lacks_only_one_block_is_noticed_after_a_restart() {
-    let is_noticed = is_double_rollback_noticed(4, 1, true).await;
+async fn resumed_pair_that_lacks_only_one_block_is_noticed_after_a_disk_loss() {
+    let is_noticed = is_double_rollback_noticed(4, 1, Some(Restart::WithEmptyDisk)).await;
     assert!(is_noticed, "members follow a ledger that lacks their block");
 }
 
