@@ -3,9 +3,9 @@
 # open: --restart
 """A block that a restore has discarded must not stall the members to which it is relayed.
 
-Only member 3 fetches the block of its deposit, and it is offline during the restore. Member 2 votes in the restore, but has not
+Only member 3 fetches the blocks of its credit and its deposit, and it is offline during the restore. Member 2 votes in the restore, but has not
 fetched the restored block when member 3 returns, pays, and so relays the lost one. Member 2 must follow the restored ledger.
-With --restart, member 2 has restarted since the restore, so it takes the lost block. With --repeat, the deposit is then repeated.
+With --restart, member 2 has restarted since the restore, so it takes the lost block. With --repeat, both are then repeated.
 """
 
 from support.restore import *
@@ -17,11 +17,11 @@ RELAY_MESSAGE = "observed a peer's ledger block"
 def reproduce_bug() -> str | None:
     with Network(replica_count=1) as network:
         holder = network.nodes[3]
-        require_value(network.credit_wallet(3, AMOUNT, "credit-1").returncode == 0, "the credit succeeds")
         network.wait_for_blocks(2)
         network.set_ledger_link(range(3), False)
         network.partition_members([3], [0, 1, 2])
         network.wait_for_blocks(12)
+        require_value(network.credit_wallet(3, AMOUNT, "credit-1").returncode == 0, "the credit succeeds")
         require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
         require_value(wait_until(lambda: get_saved_balance(holder) > OPENING_DEPOSIT, 15), "member 3 has the deposit")
         holder.kill()
@@ -60,6 +60,7 @@ def reproduce_bug() -> str | None:
             if is_relayed and wait_until(lambda: "has discarded block" in str(find_stall()), 30):
                 return f"member 2 has taken the discarded block: {find_stall()}"
             require_value(not is_relayed, "member 2 reports the discarded block")
+        require_value(network.credit_wallet(3, AMOUNT, "credit-1").returncode == 0, "the repeated credit succeeds")
         require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the repeat succeeds")
         require_value(network.wait_until_ready(network.nodes, 30), "every node is ready")
         holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT)

@@ -1,5 +1,6 @@
 # fixed:
-# open: --stale-disks
+# fixed: --stale-disks
+# open: --stale-disks --lost-credit
 """A saved payment that spends a deposit settles after a ledger restore, without the payer's help.
 
 One follower of each member cannot reach the ledger. Member 0 deposits and spends the deposit, so all four members have
@@ -7,6 +8,7 @@ acted on that block. The ledger loses its disk while the other nodes are down. T
 without options, and again once all nodes are back with intact disks. With --control, the followers reach the ledger.
 With --repeat-deposit, member 0 repeats its deposit afterwards.
 With --stale-disks, the followers are stopped instead, so that the first restore discards those blocks.
+With --lost-credit, those blocks also have the credit that funds the deposit.
 """
 
 from support.restore import *
@@ -17,9 +19,13 @@ AMOUNT = 500_000
 def reproduce_bug():
     with Network() as network:
         leaders, standby_nodes = [network.find_leader(member) for member in range(4)], select_standby_nodes(network)
+        is_credit_lost = "--lost-credit" in sys.argv
+        if is_credit_lost:
+            isolate_standby_nodes(standby_nodes)
         require_value(network.credit_wallet(0, AMOUNT, "credit-1").returncode == 0, "the credit succeeds")
-        network.wait_for_blocks(2)
-        isolate_standby_nodes(standby_nodes)
+        if not is_credit_lost:
+            network.wait_for_blocks(2)
+            isolate_standby_nodes(standby_nodes)
         require_value(network.deposit_funds(0, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
         submit_saved_payment(leaders[0], "spends-deposit", 1, OPENING_DEPOSIT + AMOUNT)
         restore_ledger_from_nodes(network, standby_nodes)
@@ -34,7 +40,7 @@ def reproduce_bug():
         print("saved_minor:", [get_saved_balance(node) for node in leaders])
         return (
             f"settled_minor is {list_account_values(network, 'settled_minor')}, expected {expected}; "
-            f"the spent deposit is in the wallets again: {list_account_values(network, 'wallet_minor')}"
+            f"wallet_minor is {list_account_values(network, 'wallet_minor')}"
         )
 
 

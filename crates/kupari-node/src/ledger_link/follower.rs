@@ -12,15 +12,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kupari_client::{LedgerClient, LedgerError};
+use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::{LedgerLinkEvent, RestoreBase, SettlementStall};
 use kupari_types::ledger::api::Problem;
 use kupari_types::ledger::{
-    BlockId, HeadCollector, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer,
-    UpdateQuery,
+    BlockId, HeadCollector, LedgerUpdate, LedgerView, ObservedView, SignedCut, Transaction,
+    TransferKind, UpdateAnswer, UpdateQuery, WalletTransfer,
 };
-use kupari_types::{CertifiedRows, CutEntry, HeadIndexes, Membership};
+use kupari_types::{AccountId, CertifiedRows, CutEntry, HeadIndexes, Membership};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tracing::{debug, info, warn};
@@ -36,14 +36,39 @@ const POLL_WAIT_MS: u64 = 3_000;
 
 /// The `latest` view of a restored chain, which lacks the effects of a block that the member has acted on.
 #[derive(Debug, thiserror::Error)]
-#[error("{}", SettlementStall::DiscardedBlock { height: *discarded_height, latest_height: latest.height })]
+#[error("{}", SettlementStall::DiscardedBlock { height: discarded.height, latest_height: latest.height })]
 struct RefusedView {
-    discarded_height: u64,
+    discarded: Arc<LedgerView>,
     latest: LedgerView,
+}
+
+impl RefusedView {
+    /// Returns the deposits of `member` that the restore has discarded, unless it has made others since.
+    /// The ledger keeps their ids, so each executes once, whoever repeats it.
+    fn list_discarded_deposits(&self, member: AccountId) -> Vec<Transaction> {
+        let Self { discarded, latest } = self;
+        let get_total = |view: &LedgerView| Some(view.find_account(member)?.deposited);
+        let missing_amount =
+            get_total(discarded).zip(get_total(latest)).map(|(old, new)| old.saturating_sub(new));
+        let fork_height = latest.lineage.find_fork_height(&discarded.lineage).unwrap_or(u64::MAX);
+        let is_own_deposit =
+            |it: &&WalletTransfer| (it.member, it.kind) == (member, TransferKind::Deposit);
+        let is_repeated =
+            |id| latest.recent_transfers.iter().filter(is_own_deposit).any(|it| it.id == id);
+        let deposits = discarded.recent_transfers.iter().filter(is_own_deposit);
+        let deposits =
+            Vec::from_iter(deposits.filter(|it| it.height >= fork_height && !is_repeated(it.id)));
+        // After a deposit with a new id, only the operator knows which ones it replaces.
+        if missing_amount < Some(deposits.iter().map(|it| u128::from(it.amount)).sum()) {
+            return Vec::new();
+        }
+        deposits.iter().map(|it| Transaction::Deposit { id: it.id, amount: it.amount }).collect()
+    }
 }
 
 pub(super) struct Follower {
     client: LedgerClient,
+    setup: Arc<Setup>,
     membership: Arc<Membership>,
     store: ViewStore,
     /// The latest view in `store`, or genesis.
@@ -61,7 +86,7 @@ pub(super) struct Follower {
 impl Follower {
     pub fn new(
         client: LedgerClient,
-        setup: &Setup,
+        setup: &Arc<Setup>,
         observed_views: watch::Receiver<Option<ObservedView>>,
         restore_base_requests: mpsc::Sender<oneshot::Sender<RestoreBase>>,
     ) -> Self {
@@ -77,6 +102,7 @@ impl Follower {
             verified_cut.map_or_else(|| LedgerView::from_genesis(&membership), |(view, _)| view);
         Self {
             client,
+            setup: setup.clone(),
             membership,
             store,
             stored,
@@ -128,7 +154,8 @@ impl Follower {
             let refusal = refusal.filter(|RefusedView { latest, .. }| {
                 std::mem::replace(&mut refused_height, latest.height) != latest.height
             });
-            if let Some(RefusedView { latest, .. }) = refusal {
+            if let Some(refusal @ RefusedView { latest, .. }) = refusal {
+                self.repeat_deposits(refusal).await;
                 let event = LedgerLinkEvent::ViewDiscarded(latest.governance.roster.clone());
                 drop(inputs.send(Input::LedgerLink(event)).await);
             }
@@ -174,6 +201,17 @@ impl Follower {
             }
             if is_failing {
                 tokio::time::sleep(backoff.take_delay()).await;
+            }
+        }
+    }
+
+    /// Submits the member's discarded deposits, which saved payments may have spent. The next block repeats a failure.
+    async fn repeat_deposits(&self, refusal: &RefusedView) {
+        let Setup { member, keys, .. } = &*self.setup;
+        for deposit in refusal.list_discarded_deposits(*member) {
+            let sender = Sender::Member(*member, &**keys);
+            if let Err(error) = self.client.submit_transaction(sender, &deposit).await {
+                return debug!(%error, "cannot repeat a deposit of a discarded block");
             }
         }
     }
@@ -301,7 +339,7 @@ impl Follower {
             ensure!(
                 !view.has_discarded_view(earlier)
                     || height > earlier.height && view.may_follow(earlier),
-                RefusedView { discarded_height: earlier.height, latest: view }
+                RefusedView { discarded: earlier.clone(), latest: view }
             );
         }
         ensure!(

@@ -189,6 +189,17 @@ async fn two_empty_disks_show_no_balance_until_the_members_prove_the_loss() {
     tokio::join!(assert_ledger_fails(&cluster), restart_members);
 }
 
+/// Credits member 0, and deposits its whole wallet. So its nodes cannot repeat the deposit once the credit is lost.
+/// Returns the height of a block with both.
+async fn deposit_credited_funds(cluster: &Cluster) -> u64 {
+    let keys = kupari_files::read_key_file(&cluster.directory().join("ledger/ledger.key")).unwrap();
+    let (id, issuer) = (Digest::default(), Sender::Member(AccountId::ISSUER, &keys));
+    let credit = Transaction::Credit { id, member: AccountId(0), amount: TOP_UP };
+    cluster.ledger().execute_transaction(issuer, &credit, TIMEOUT).await.unwrap();
+    let amount = cluster.membership().config.genesis().get_opening_wallet() as u64 + TOP_UP;
+    execute_transaction(cluster, 0, &Transaction::Deposit { id, amount }).await.unwrap()
+}
+
 /// Only member 0 sees the block of a deposit and its settlement, and it is down during the restore.
 /// Returns once it has reported that block, and the ledger has settled without the deposit.
 async fn discard_deposit_block() -> Cluster {
@@ -197,8 +208,7 @@ async fn discard_deposit_block() -> Cluster {
         wait_for_observed_block(&cluster, member, 1).await;
     }
     let nodes = kill_members(&cluster, 1..4);
-    let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
-    execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    deposit_credited_funds(&cluster).await;
     let lost = wait_for_view(&cluster, "it has settled", |view| view.settlement_count > 0).await;
     wait_for_observed_block(&cluster, 0, lost.height).await;
     let late_nodes = kill_members(&cluster, [0]);
@@ -242,8 +252,7 @@ async fn member_with_a_discarded_block_follows_again_with_empty_disks() {
 #[tokio::test]
 async fn member_with_a_discarded_block_follows_again_once_its_deposit_is_repeated() {
     let cluster = discard_deposit_block().await;
-    let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
-    let height = execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    let height = deposit_credited_funds(&cluster).await;
     wait_for_observed_block(&cluster, 0, height).await;
     cluster.pay("spent", 0, 3, DEPOSIT + TOP_UP).await;
     run_json_as_member(&cluster, 0, &["settle"]).await;
