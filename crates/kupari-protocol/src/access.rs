@@ -6,6 +6,7 @@
 
 pub(crate) mod actions;
 pub(crate) mod admission;
+pub(crate) mod copies;
 pub(crate) mod record;
 pub(crate) mod refunds;
 pub(crate) mod request;

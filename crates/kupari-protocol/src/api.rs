@@ -153,6 +153,12 @@ impl RequestError {
         Self::NotReady("a change of its leader to complete".to_owned())
     }
 
+    /// Returns the answer to a request whose result depends on the copies of a lost sole writer.
+    pub fn create_awaited_copies() -> Self {
+        let reason = "other members to return the payments and tokens that a rollback has lost";
+        Self::NotReady(reason.to_owned())
+    }
+
     /// Returns the answer to a request whose result may be a payment that the member has forgotten.
     pub(crate) fn create_forgotten_payments() -> Self {
         let reason = "the recovery or reconciliation of the payments that it forgot in a rollback, \

@@ -70,7 +70,7 @@ impl Feed {
             copy_store: CopyStore::new(step),
             path_fetcher: PathFetcher::default(),
             queue_copier: QueueCopier::default(),
-            queue_fetcher: None,
+            queue_fetcher: QueueFetcher::start_if_due(step, false),
         }
     }
 }

@@ -4,8 +4,10 @@
 
 **How it showed.** A token of the configuration file submitted a payment, and was then revoked and deleted from that file. After the node had lost its disk, a token with only `read` and `pay` confirmed the returned payment, and it was paid.
 
-**Cause.** `suspend_if_token_unknown` trusts the names in `QueueCopy::configured_tokens`. A recovered revocation applies only when a node presents the token's hash, and none does any more.
+**Cause.** The copy had only the names of the configured tokens, and those were trusted. A recovered revocation applies only to a known hash, and no node presented that one any more.
 
-**Still open.** No fix has been tried. The copy could have the hashes, for a check with `has_recovered_revocation`.
+**Fix.** A copy has the hashes of its payments' tokens. They are registered when it returns, which applies any recovered revocation, and a payment with an invalid token needs an approval.
 
-**Test.** `controls/copy_returns_payment_of_deleted_file_token`, an expected failure.
+**Cost.** About 40 bytes per token in each copy.
+
+**Test.** `controls/copy_returns_payment_of_deleted_file_token`.

@@ -4,8 +4,11 @@
 
 **How it showed.** A sole writer queued a payment, replaced its key with an intact disk, and later lost that disk. The payment got 404, while one that was queued after the replacement returned.
 
-**Cause.** A thief could forge copies under an earlier key, so `queue_fetcher.rs` ignores those. `queue_copier.rs` keeps `copied_index` across the replacement, so it copies nothing again.
+**Cause.** A thief could forge copies under an earlier key, so `queue_fetcher.rs` ignored those. `queue_copier.rs` kept `copied_index` across the replacement, so it copied nothing again.
 
-**Still open.** No fix has been tried. At its first start with a new key, a sole writer should copy its unfinished payments again.
+**Fix.** The log has the key version for which the copies were made. A sole writer that finds another one copies its queue, its tokens and its alert again, in the background.
+The fetch also pages past copies that do not count. A full page of those had ended it, which would have hidden the new ones.
 
-**Test.** `keys/new_key_voids_copies_of_the_queue`, an expected failure.
+**Cost.** One more copy of the queue at each holder.
+
+**Tests.** `keys/new_key_voids_copies_of_the_queue`, and `copy_under_a_replaced_key_is_ignored_and_hides_no_later_page`.

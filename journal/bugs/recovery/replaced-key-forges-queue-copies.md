@@ -8,6 +8,6 @@
 
 **Fix.** A copy counts only under the present key.
 
-**Cost.** A new key right after the disk loss loses the queue, with a reported rollback. `queue_of_a_sole_writer_survives_its_disk_and_a_new_key` is an expected failure.
+**Cost.** A new key right after the disk loss lost the queue, until [f + 1 holders could vouch for a copy](queue-copies-depend-on-three-holders.md).
 
-**Tests.** `peers/replaced_key_forges_queue_copies_forever`, and `copy_under_a_replaced_key_is_ignored`.
+**Tests.** `peers/replaced_key_forges_queue_copies_forever`, and `copy_under_a_replaced_key_is_ignored_and_hides_no_later_page`.

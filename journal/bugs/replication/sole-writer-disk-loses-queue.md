@@ -18,4 +18,4 @@ A model that tested this fix found two faults in it:
 | The writer created and revoked a token. Its payment returned without the approval that the revocation had required. | A returned payment whose token is unknown needs an approval. Each copy names the configured tokens, because the sibling may not have registered them yet. | `controls/copy_returns_payment_of_revoked_token` |
 | All three holders were down, and an accepted id got 404. | Unknown ids get 503 while three successors are silent, for at most an hour. | `record/accepted_id_is_unknown_while_holders_are_down` |
 
-Such an id still accepts other fields meanwhile (`--other-fields`). Preventing that would hold every new payment for as long as three members are down, and was not built.
+Later fixes added [more holders](../recovery/queue-copies-depend-on-three-holders.md), and copies of [tokens, approvals and alerts](../recovery/sole-writer-disk-loses-tokens.md).

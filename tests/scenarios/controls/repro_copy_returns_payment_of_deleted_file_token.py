@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A revoked token's payment must wait for an approval after a rollback, also if it was a file's token.
 
 A pair runs on one node. A token is added to that node's configuration file, and submits an unfunded payment. The token

@@ -1,4 +1,4 @@
-# open:
+# fixed:
 """A token that a pair's sole writer has created is lost with that node's disk, although the sibling's disk is intact.
 
 --control keeps the disk.

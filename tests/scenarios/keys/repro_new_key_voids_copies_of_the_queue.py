@@ -1,9 +1,9 @@
-# open:
+# fixed:
 """A sole writer's queued payments must survive its disk, also if the node key was replaced earlier.
 
 A pair runs on one node, which accepts an unfunded payment and stores its copy at other members. The firm replaces its
-node key with intact disks, and pays with the new key. Only then the node loses its disk. Nothing has copied the queue
-again under the new key, and the copies under the earlier key are ignored.
+node key with intact disks, and pays with the new key. Only then the node loses its disk. The copies under the earlier
+key are ignored, so the queue must have been copied again.
 
 --control restarts the node with the same key.
 """

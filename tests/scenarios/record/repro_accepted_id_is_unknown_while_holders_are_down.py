@@ -1,6 +1,6 @@
 # fixed:
-# open: --other-fields
-"""A payment that got 202 from a sole writer gets 404 while its holders are down.
+# fixed: --other-fields
+"""A payment that got 202 from a sole writer must not get 404 while three successors are down.
 
 Three of 13 members, the payer's successors, are down when the pair's sole writer loses its disk. They keep their disks.
 

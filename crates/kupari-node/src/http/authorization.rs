@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use kupari_client::api::ErrorCode;
 use kupari_protocol::api::{
     AccessError, AccessRequest, Credential, Operation, Permission, RequestError, Response, Token,
-    TokenHash, TokenName,
+    TokenHash, TokenList, TokenName,
 };
 
 use super::disconnection::require_open_connection;
@@ -174,6 +174,10 @@ impl Caller {
         let is_configured = !token.starts_with(REPLICATED_PREFIX);
         if !is_configured && cache.find_token(&hash).is_none() {
             cache.refresh_since(Instant::now(), CALL_TIMEOUT).await?;
+            if cache.is_revoked(&TokenList::INCOMPLETE_MARKER) && cache.find_token(&hash).is_none()
+            {
+                return Err(RequestError::create_awaited_copies().into());
+            }
         }
         let mut caller = api.tokens.find_caller(hash, is_configured)?;
         match cache_use {

@@ -96,7 +96,7 @@ pub(crate) fn unblock_payments(
 }
 
 /// Returns the tokens that have submitted, approved or released `request`.
-fn iter_authorizers(request: &PaymentRequest) -> impl Iterator<Item = &TokenName> {
+pub(super) fn iter_authorizers(request: &PaymentRequest) -> impl Iterator<Item = &TokenName> {
     let options = &request.options;
     let actors =
         [ActionKind::Approve, ActionKind::Release].map(|it| options.controls()?.find_actor(it));
@@ -121,24 +121,7 @@ pub(crate) fn suspend_if_revoked(step: &Step, request: &mut PaymentRequest) {
     }
 }
 
-/// Holds `request`, which is from a copy of a lost log, if one of its tokens is unknown and none of that log's
-/// `configured_tokens`. That log may have both created and revoked the token.
-pub(crate) fn suspend_if_token_unknown(
-    step: &Step,
-    configured_tokens: &[TokenName],
-    request: &mut PaymentRequest,
-) {
-    let is_known = |name: &TokenName| {
-        *name == TokenName::default()
-            || step.state().access.tokens.contains_key(name)
-            || configured_tokens.contains(name)
-    };
-    if !iter_authorizers(request).all(is_known) {
-        suspend_request(step, request);
-    }
-}
-
-fn suspend_request(step: &Step, request: &mut PaymentRequest) {
+pub(super) fn suspend_request(step: &Step, request: &mut PaymentRequest) {
     let (kind, time_ms) = (ActionKind::RequireApproval, step.get_timestamp_ms());
     let controls = request.options.controls_mut();
     controls.apply_action(PaymentAction { kind, actor: TokenName::default(), time_ms });

@@ -1,7 +1,8 @@
 //! The log records that change the member's tokens, and record what those do to payments.
 
 use super::state::{CancellationScope, TokenState};
-use crate::api::{AuditAction, AuditEntry, PaymentAction, Token, TokenHash, TokenName};
+use crate::api::{ActionKind, AuditAction, AuditEntry, PaymentAction, Token, TokenHash, TokenName};
+use crate::feed::state::queue_copies::{Change, Setting};
 use crate::formats::define_tagged_enum;
 use crate::history::HistoryBody;
 use crate::state::{HistorySink, MemberState, QueueIndex};
@@ -24,6 +25,8 @@ define_tagged_enum! {
         ReplaceAction(Vec<QueueIndex>, PaymentAction) = 179,
         /// Since format version 9: appends the scope of a limited token that cancels its first unused id.
         AddCancellationScope(CancellationScope) = 175,
+        /// Since format version 9: a `CreateToken` of a token that a rollback has lost.
+        RestoreToken(Box<Token>) = 174,
     }
 }
 
@@ -34,9 +37,14 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) {
         match record {
-            AccessRecord::CreateToken(token) => {
-                let state = TokenState::new(Token::clone(token), self.outbox().next_queue_index());
+            AccessRecord::CreateToken(token) | AccessRecord::RestoreToken(token) => {
+                let mut state =
+                    TokenState::new(Token::clone(token), self.outbox().next_queue_index());
+                if let AccessRecord::RestoreToken(_) = record {
+                    state.count_recovered_amounts(&self.access.recovered_amounts);
+                }
                 self.access.tokens.insert(token.name.clone(), state);
+                self.push_change(Change::Setting(Setting::Token(token.name.clone())));
             }
             AccessRecord::RevokeToken(name, configured_hash) => {
                 match configured_hash {
@@ -59,6 +67,9 @@ impl MemberState {
             }
             AccessRecord::ReplaceAction(queue_indexes, action) => {
                 queue_indexes.iter().for_each(|&index| self.replace_action(index, action, history));
+                if let ActionKind::Approve | ActionKind::Release = action.kind {
+                    self.push_change(Change::Payments(queue_indexes.clone()));
+                }
             }
         }
     }

@@ -97,6 +97,12 @@ pub struct TokenList {
     pub revoked_hashes: BTreeSet<TokenHash>,
 }
 
+impl TokenList {
+    /// Since format version 9: is in `revoked_hashes` while other members may be about to return tokens that a
+    /// rollback has lost. No token has this hash.
+    pub const INCOMPLETE_MARKER: TokenHash = [0xff; 32];
+}
+
 /// The token with which a node has authenticated a client. That node checks the permissions, and the
 /// leader checks the limits and that the token is still valid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

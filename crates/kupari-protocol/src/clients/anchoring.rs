@@ -4,7 +4,8 @@
 //! from an older queue, in which a cancelled payment may still wait. The member notices, and holds
 //! that queue, if a header that was built after the change is certified. So an answer that shows
 //! the queue leaves only once such a header is, or once the sibling has the change too.
-//! It also waits until other members have a copy of each payment that is still unpaid then.
+//! It also waits until other members have a copy of each payment that is still unpaid then, and of each
+//! new token, approval, release and alert.
 //!
 //! Saved and incoming payments can be fetched again, and wait for nothing.
 
@@ -15,8 +16,9 @@ use kupari_types::ledger::AccountStatus;
 use crate::api::{
     COMMIT_TIMEOUT_MS, EventBody, PaymentStatus, PaymentView, RequestError, Response,
 };
+use crate::feed::state::queue_copies::CopyPosition;
 use crate::node_io::Origin;
-use crate::state::{MemberState, QueueIndex};
+use crate::state::MemberState;
 use crate::step::Step;
 
 pub(super) type Answer = Result<Response, RequestError>;
@@ -26,18 +28,19 @@ struct HeldAnswer {
     answer: Answer,
     /// The index of the member's own header that must be certified first.
     anchor_index: Option<u64>,
-    /// The answer shows no payment from this index on.
-    queue_index: QueueIndex,
+    /// The answer shows no payment or change from this position on.
+    position: CopyPosition,
+    row_count: usize,
     deadline_ms: u64,
 }
 
 pub(crate) struct HeldAnswers {
     /// Whether committed entries may be on this node's disk alone.
     pub is_sole_writer: bool,
-    /// The loss of this disk loses no payment below this queue index.
-    pub copied_index: QueueIndex,
-    /// The `copied_index` for which the anchored answers wait.
-    pub required_index: QueueIndex,
+    /// The loss of this disk loses no payment or change before this position.
+    pub copied_position: CopyPosition,
+    /// The `copied_position` for which the anchored answers wait.
+    pub required_position: CopyPosition,
     /// Oldest first.
     answers: VecDeque<HeldAnswer>,
     row_count: usize,
@@ -48,8 +51,8 @@ impl Default for HeldAnswers {
     fn default() -> Self {
         Self {
             is_sole_writer: true,
-            copied_index: 0,
-            required_index: 0,
+            copied_position: CopyPosition::default(),
+            required_position: CopyPosition::default(),
             answers: VecDeque::new(),
             row_count: 0,
         }
@@ -97,6 +100,7 @@ fn count_queue_rows(answer: &Answer) -> usize {
         Ok(Response::Listing(listing)) => 1 + listing.unfinished.len(),
         // A cancellation of an unused id has the last answer too.
         Ok(Response::Balance(_)) | Err(RequestError::NotFound) => 1,
+        Ok(Response::Token(_)) => 1,
         _ => 0,
     }
 }
@@ -119,23 +123,40 @@ impl HeldAnswers {
         answer: Answer,
     ) {
         let row_count = if self.is_sole_writer { count_queue_rows(&answer) } else { 0 };
-        let (anchor_index, queue_index) =
-            (find_anchor_index(step, committed), committed.outbox().next_queue_index());
-        if row_count == 0 || anchor_index.is_none() && queue_index <= self.copied_index {
+        self.send_rows(step, committed, origin, answer, row_count);
+    }
+
+    /// Like [`Self::send_answer`], for the acknowledgement of an approval or a release.
+    pub fn send_acknowledgement(
+        &mut self,
+        step: &mut Step,
+        committed: &MemberState,
+        origin: Origin,
+    ) {
+        let row_count = usize::from(self.is_sole_writer);
+        self.send_rows(step, committed, origin, Ok(Response::Done), row_count);
+    }
+
+    fn send_rows(
+        &mut self,
+        step: &mut Step,
+        committed: &MemberState,
+        origin: Origin,
+        answer: Answer,
+        row_count: usize,
+    ) {
+        let (anchor_index, position) =
+            (find_anchor_index(step, committed), committed.get_copy_position());
+        if row_count == 0 || anchor_index.is_none() && self.copied_position.contains(position) {
             return step.respond(origin, answer);
         }
         if anchor_index.is_none() {
-            self.required_index = queue_index;
+            self.required_position = position;
         }
         self.row_count += row_count;
         let deadline_ms = step.schedule(COMMIT_TIMEOUT_MS);
-        self.answers.push_back(HeldAnswer {
-            origin,
-            answer,
-            anchor_index,
-            queue_index,
-            deadline_ms,
-        });
+        let held = HeldAnswer { origin, answer, anchor_index, position, row_count, deadline_ms };
+        self.answers.push_back(held);
     }
 
     pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
@@ -143,21 +164,25 @@ impl HeldAnswers {
             .take_while(|held| {
                 held.anchor_index.is_none_or(|index| is_anchored(step, committed, index))
             })
-            .inspect(|held| self.required_index = self.required_index.max(held.queue_index))
+            .inspect(|held| {
+                self.required_position = self.required_position.compute_union(held.position)
+            })
             .count();
         for position in 0.. {
             let Some(held) = self.answers.front() else { return };
             let is_anchored = position < anchored_count;
             let is_safe =
-                !self.is_sole_writer || is_anchored && held.queue_index <= self.copied_index;
+                !self.is_sole_writer || is_anchored && self.copied_position.contains(held.position);
             let Some(held) =
                 self.answers.pop_front_if(|held| is_safe || step.poll_deadline(held.deadline_ms))
             else {
                 return;
             };
-            self.row_count -= count_queue_rows(&held.answer);
+            self.row_count -= held.row_count;
             let reason = match is_anchored {
-                true => "other members to store the queued payments, which are on one disk",
+                true => {
+                    "other members to store the queued payments and the changes, which are on one disk"
+                }
                 false => "a quorum to certify the changes to the queue, which are on one disk",
             };
             let answer =

@@ -9,7 +9,8 @@ use kupari_types::{AccountId, Head, PaymentProof, Receipt, RemittanceProof};
 use crate::api::{FeedCorrection, MissingRange};
 use crate::feed::receipt_backup::append_backup;
 use crate::feed::state::imports::get_import_key;
-use crate::feed::state::receipt_copies::{CopyQuota, QueueCopyState};
+use crate::feed::state::queue_copies::{QueueCopyState, Setting};
+use crate::feed::state::receipt_copies::CopyQuota;
 use crate::formats::define_tagged_enum;
 use crate::history::{HistoryBody, ReceiptCopy, RecoveredFields};
 use crate::message::Direction;
@@ -65,6 +66,8 @@ define_tagged_enum! {
         StoreReceiptCopies { payer: AccountId, copies: Vec<ReceiptCopy>, quota: CopyQuota } = 134,
         /// Replaces the state of the copies of a sole writer's payments.
         SetQueueCopyState(QueueCopyState) = 142,
+        /// Notes that the copies up to this key have an outdated value of a setting.
+        SetSettingKey(Setting, u64) = 143,
         /// Sets what is left of the quota for the copies that the member sends.
         SetCopyQuota(CopyQuota) = 135,
         /// Adds a segment of the saved batches of `payer` to the history, and sets what is left of its quota.
@@ -166,7 +169,10 @@ impl MemberState {
             }
             &FeedRecord::SetCopyQuota(quota) => self.feed.receipt_copies.own_quota = quota,
             FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
-            &FeedRecord::SetQueueCopyState(state) => self.feed.receipt_copies.queue = state,
+            &FeedRecord::SetQueueCopyState(state) => self.set_queue_copy_state(state),
+            FeedRecord::SetSettingKey(setting, key) => {
+                self.feed.receipt_copies.queue.setting_keys.insert(setting.clone(), *key);
+            }
         }
     }
 }

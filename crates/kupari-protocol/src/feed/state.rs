@@ -4,6 +4,7 @@ mod ancestors;
 pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
+pub(crate) mod queue_copies;
 pub(crate) mod receipt_copies;
 pub(crate) mod statements;
 pub(crate) mod unmatched;

@@ -5,6 +5,7 @@ mod failed_ids;
 mod hidden_certificates;
 mod keys;
 mod pairs;
+mod queue_copies;
 mod saved_ids;
 
 use kupari_protocol::PeerMessage;

@@ -5,22 +5,27 @@ use kupari_protocol::message::FeedMessage;
 use kupari_types::AccountId;
 
 use super::{create_config, start_network};
+use crate::client::TrackedPayment;
 use crate::disk::DiskImage;
 use crate::host::HostId;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
-const PAYER: AccountId = AccountId(0);
+pub(super) const PAYER: AccountId = AccountId(0);
 const PAYEE: AccountId = AccountId(6);
-const HOLDERS: [AccountId; 3] = [AccountId(1), AccountId(2), AccountId(3)];
+pub(super) const HOLDERS: [AccountId; 4] = [AccountId(1), AccountId(2), AccountId(3), AccountId(4)];
 const UNFUNDED_UNIT_COUNT: u64 = 5_000;
 
 fn is_copy_request(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Feed(FeedMessage::StoreReceiptCopies { .. }))
 }
 
+pub(super) fn is_copy_page(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Feed(FeedMessage::ReceiptCopyPages(_)))
+}
+
 /// Returns the sole writer of [`PAYER`], and its stopped sibling.
-fn start_sole_writer() -> Outcome<(Simulation, [HostId; 2])> {
+pub(super) fn start_sole_writer() -> Outcome<(Simulation, [HostId; 2])> {
     let mut config = create_config(10, 0);
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     config.members[PAYER.index()].node_count = 2;
@@ -37,7 +42,19 @@ impl Simulation {
         self.groups[PAYER.index()].client.payments[index].get_rank() > 0
     }
 
-    fn count_unfinished_payments(&self, host: HostId) -> usize {
+    pub(super) fn queue_unfunded_payment(&mut self) -> Outcome {
+        let index = self.groups[PAYER.index()].client.add_payment(PAYEE, UNFUNDED_UNIT_COUNT);
+        self.wait_for("the acceptance", |simulation| simulation.is_shown(index))
+    }
+
+    /// Also removes the latest payment from the client, whose retry would hide its loss.
+    pub(super) fn wipe_sole_writer(&mut self, writer: HostId) -> TrackedPayment {
+        self.checker.note_rollback(PAYER);
+        self.replace_disk(writer, DiskImage::default());
+        self.groups[PAYER.index()].client.payments.pop().unwrap()
+    }
+
+    pub(super) fn count_unfinished_payments(&self, host: HostId) -> usize {
         let process = self.hosts[host].process.as_ref().unwrap();
         process.node.get_committed_state().list_unfinished_payments().len()
     }
@@ -56,7 +73,7 @@ fn payment_that_the_next_batch_pays_needs_no_copy() -> Outcome {
 #[test]
 fn queued_payment_is_not_shown_without_copies_even_after_a_restart() -> Outcome {
     let (mut simulation, [writer, _]) = start_sole_writer()?;
-    simulation.set_filter(|_, to, message| !is_copy_request(message) || to.0 <= 2);
+    simulation.set_filter(|_, to, message| !is_copy_request(message) || to.0 <= 3);
     let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, UNFUNDED_UNIT_COUNT);
     for _ in 0..2 {
         simulation.run_for(20_000)?;
@@ -74,16 +91,9 @@ fn queued_payment_is_not_shown_without_copies_even_after_a_restart() -> Outcome 
 fn queued_payment_returns_after_a_restart_from_a_holder_that_was_silent_at_the_rollback() -> Outcome
 {
     let (mut simulation, [writer, sibling]) = start_sole_writer()?;
-    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, UNFUNDED_UNIT_COUNT);
-    simulation.wait_for("the acceptance", |simulation| simulation.is_shown(index))?;
-    // The client's retry would hide the loss.
-    let payment = simulation.groups[PAYER.index()].client.payments.pop().unwrap();
-    simulation.checker.note_rollback(PAYER);
-    simulation.replace_disk(writer, DiskImage::default());
-    simulation.set_filter(|from, _, message| {
-        !HOLDERS.contains(&from)
-            || !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptCopyPages(_)))
-    });
+    simulation.queue_unfunded_payment()?;
+    let payment = simulation.wipe_sole_writer(writer);
+    simulation.set_filter(|from, _, message| !HOLDERS.contains(&from) || !is_copy_page(message));
     simulation.start_member(PAYER)?;
     simulation.run_for(90_000)?;
     assert_eq!(simulation.count_unfinished_payments(sibling), 0);
@@ -96,4 +106,38 @@ fn queued_payment_returns_after_a_restart_from_a_holder_that_was_silent_at_the_r
         .wait_for("the requeue", |simulation| simulation.count_unfinished_payments(sibling) == 1)?;
     simulation.groups[PAYER.index()].client.payments.push(payment);
     simulation.finish()
+}
+
+#[test]
+fn new_id_waits_exactly_while_all_holders_may_be_silent() -> Outcome {
+    for silent_count in [3, 4] {
+        let (mut simulation, [writer, sibling]) = start_sole_writer()?;
+        simulation.queue_unfunded_payment()?;
+        simulation.wipe_sole_writer(writer);
+        simulation.set_filter(move |from, _, message| {
+            !HOLDERS[..silent_count].contains(&from) || !is_copy_page(message)
+        });
+        simulation.start_member(PAYER)?;
+        simulation.run_for(20_000)?;
+        let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+        simulation.run_for(20_000)?;
+        assert_eq!(simulation.is_shown(index), silent_count == 3);
+        assert_eq!(simulation.count_unfinished_payments(sibling), usize::from(silent_count == 3));
+        simulation.network.filter = None;
+        simulation.wait_for("the acceptance", |simulation| simulation.is_shown(index))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn queued_payment_survives_if_its_holders_lose_their_disks_in_turn() -> Outcome {
+    let (mut simulation, [writer, sibling]) = start_sole_writer()?;
+    simulation.queue_unfunded_payment()?;
+    for holder in HOLDERS {
+        simulation.restore_member(holder, DiskImage::default())?;
+        simulation.run_for(70_000)?;
+    }
+    simulation.wipe_sole_writer(writer);
+    simulation.start_member(PAYER)?;
+    simulation.wait_for("the requeue", |it| it.count_unfinished_payments(sibling) == 1)
 }

@@ -20,7 +20,7 @@ use crate::step::Step;
 
 /// A transfer ends with the copy at which it reaches this size.
 const TRANSFER_BYTES: usize = 256 << 10;
-/// No further transfer starts while those that are under way have this size.
+/// No further transfer starts while those that are under way have this size for each three holders.
 const MAX_ACTIVE_BYTES: usize = 2 << 20;
 /// A timeout is longer by the time that the active transfers take at this rate.
 const MIN_BYTES_PER_MS: usize = 128;
@@ -51,6 +51,8 @@ struct Transfer {
 
 #[derive(Default)]
 pub(super) struct Transfers {
+    /// The number of holders that each transfer needs, unless it is that of a receipt.
+    pub holder_count: Option<usize>,
     /// By nonce, which increases.
     transfers: BTreeMap<u64, Transfer>,
     next_nonce: Option<u64>,
@@ -61,7 +63,7 @@ pub(super) struct Transfers {
 
 impl Transfers {
     pub fn has_room(&self) -> bool {
-        self.active_bytes < MAX_ACTIVE_BYTES
+        self.active_bytes < MAX_ACTIVE_BYTES / self.holder_count.unwrap_or(1).div_ceil(3).max(1)
     }
 
     /// Returns the lowest `first_sequence` of an unfinished transfer.
@@ -109,8 +111,10 @@ impl Transfers {
 
     /// Ends the transfers that enough members have stored, and sends the others on. Returns the next deadline.
     pub fn advance(&mut self, step: &mut Step, timeout_ms: u64) -> u64 {
-        let (copy_count, now_ms) = (get_copy_count(step), step.now_ms());
-        for (_, finished) in self.transfers.extract_if(.., |_, it| it.is_finished(step)) {
+        let copy_count = self.holder_count.unwrap_or_else(|| get_copy_count(step));
+        let now_ms = step.now_ms();
+        for (_, finished) in self.transfers.extract_if(.., |_, it| it.is_finished(step, copy_count))
+        {
             self.active_bytes -= count_quota_bytes(&finished.copies);
         }
         let slow_ms = now_ms + timeout_ms;
@@ -152,13 +156,13 @@ impl Transfers {
 }
 
 impl Transfer {
-    fn is_finished(&self, step: &Step) -> bool {
+    fn is_finished(&self, step: &Step, copy_count: usize) -> bool {
         let is_candidate = |peer| {
             step.peers.is_reachable(peer, step.now_ms())
                 && !self.holders.contains(peer)
                 && !self.failed_receivers.contains(peer)
         };
-        self.holders.len() >= get_copy_count(step)
+        self.holders.len() >= copy_count
             || !self.holders.is_empty()
                 && self.first_sequence
                     < step.state().statements().get_settled_next_sequence(step.member)

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::AccountId;
 
+use super::queue_copies::QueueCopies;
 use crate::history::{HistoryBody, ReceiptCopy};
-use crate::state::{HistorySink, MemberState, QueueIndex};
+use crate::state::{HistorySink, MemberState};
 
 /// The time in which a used-up quota becomes whole again.
 const QUOTA_PERIOD_MS: u64 = 24 * 3_600_000;
@@ -37,20 +38,9 @@ impl CopyQuota {
     }
 }
 
-/// The copies of the payments that the member has accepted while a node of its pair wrote alone.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct QueueCopyState {
-    /// While a node writes alone, the queue index from which payments may be on its disk only.
-    pub copied_index: Option<QueueIndex>,
-    /// The key of the latest copy. The log has the payments of that and all earlier ones.
-    pub last_key: u64,
-    /// From a rollback until the copies after this key are requeued.
-    pub fetch_key: Option<u64>,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CopyState {
-    pub queue: QueueCopyState,
+    pub queue: QueueCopies,
     /// For the copies that the member sends.
     pub own_quota: CopyQuota,
     /// By payer, for the copies that the member stores. Its history has only segments of any other payer.

@@ -40,7 +40,7 @@ impl Simulation {
     }
 
     /// Replaces the key of `member`, and restarts its nodes with that one after another, `delay_ms` apart.
-    fn rotate_keys(&mut self, member: AccountId, delay_ms: u64) -> Outcome {
+    pub(super) fn rotate_keys(&mut self, member: AccountId, delay_ms: u64) -> Outcome {
         let key_version = self.membership.registry.iter_signing_keys(member).count() as KeyVersion;
         self.change_key(member, Some(key_version))?;
         for host in self.get_hosts(member) {
@@ -297,7 +297,6 @@ fn pair_that_loses_a_disk_and_replaces_its_key_reports_a_rollback_only_if_that_n
 }
 
 #[test]
-#[should_panic(expected = "the queued payment is lost")]
 fn queue_of_a_sole_writer_survives_its_disk_and_a_new_key() {
     let mut config = create_config(4, 0);
     config.members[PAYER.index()].node_count = 2;
