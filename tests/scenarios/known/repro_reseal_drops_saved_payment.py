@@ -14,7 +14,7 @@ from support.restore import *
 
 
 def reproduce_bug():
-    with Network(block_interval="250ms", challenge_window="4s", closing_window="20s") as network:
+    with Network(block_interval="250ms", challenge_window="4s", closing_window="12s") as network:
         leaders = [network.find_leader(member) for member in range(4)]
         submit_saved_payment(leaders[3], "earlier", 0, 1)
         require_value(
@@ -32,7 +32,7 @@ def reproduce_bug():
         require_value(network.run_member_command(leaders[3], "close", "--yes").returncode == 0, "member 3 closes")
         network.wait_for_blocks(8)
         backup_directory = network.back_up_ledger() if "--backup" in sys.argv else None
-        require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "saved", 38), "the seal saves it")
+        require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "saved", 30), "the seal saves it")
         network.wait_for_blocks(3)
         network.ledger.replace_both_copies(backup_directory)
         if not IS_CONTROL:
