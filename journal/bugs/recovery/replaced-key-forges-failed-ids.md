@@ -11,9 +11,9 @@ Before the freeze, a thief could replace the stored cancellations without a trac
 A backup replica refuses a log that lacks a stored entry at its index or a higher one, unless the log has evicted it. An honest owner then appends those entries.
 
 **What failed.** The first fix ignored such a copy without a reported rollback. A reverted volume then lost a revocation, which signs no header (`keys/new_key_hides_rollback_of_revocation`).
-So at the first start with a new key, a thief can still make ids that it guesses fail.
+So at the first start with a new key, a thief could still make ids that it guessed fail, which [was fixed later](replaced-key-cancels-guessed-ids.md).
 Accepting only extensions would exclude a replica for good after an honest divergence. Requiring only a superset lets a thief move an entry down, and then evict it without a gap.
-A copy that is fetched in a handover is still taken without that check: a refusal would either block the handover, or acknowledge entries that the member lacks. That is a known issue.
+A copy that is fetched in a handover got that check [only later](handover-removes-cancellations.md).
 
 **Cost.** One entry per key replacement. A firm that later loses a key and its disks together then always needs a reconciliation, because its log is not empty.
 

@@ -1,25 +1,33 @@
-# open:
+# fixed:
+# fixed: --cancellation
 """A replaced node key must neither cause a rollback report, nor hold the firm's payments or revoke its tokens.
 
 Dishonest member 6 of 7 has the node key of member 0. The owner replaces the key and restarts its node, whose disk is
 intact. Member 6 answers the recovery with a batch that the old key has signed after the freeze, and with a log of
-failed ids that leaves a gap. The batch causes a rollback report, which disables the guard against such a log.
+failed ids that leaves a gap. A rollback report for that batch would make the gap plausible.
 
+--cancellation: member 6 returns no batch, and a log that cancels the id of the firm's next payment.
 --control: member 6 returns the same log, and no batch.
 """
 
 import pathlib
 import struct
+import sys
 import time
 
 from stolen_key import *
 from support.raw_member import RawMember
 from support.replaced_key import MEMBER_SECRET_DOMAIN, derive_secret
 
+ANSWER_STATUSES = (200, 201, 202, 409, 422)
+CANCELLATION_CODE, FORGES_CANCELLATION = 254, "--cancellation" in sys.argv
 
-def encode_log_with_gap(secret):
-    """Returns a `FailureLog` of 1,000 entries that has only its last one."""
-    log = struct.pack("<QQIQ", 1_000, 0, 1, 1_000)
+
+def encode_forged_log(secret):
+    """Returns a `FailureLog` that cancels the id `new`, or else one of 1,000 entries that has only its last one."""
+    offset, factor = struct.unpack_from("<QQ", compute_digest(MEMBER_SECRET_DOMAIN, secret + struct.pack("<I", 3) + b"new"))
+    entry = (factor * CANCELLATION_CODE + offset) % 2**64
+    log = struct.pack("<QQIQ", *((1, entry, 1, entry) if FORGES_CANCELLATION else (1_000, 0, 1, 1_000)))
     return log + compute_digest(MEMBER_SECRET_DOMAIN, secret + b"\xff" * 4 + log)
 
 
@@ -35,9 +43,9 @@ def reproduce_fault():
         time.sleep(1)
         headers = list_victim_headers(cluster)
 
-        forged_log = encode_log_with_gap(derive_secret(pathlib.Path(get_node_key_file(node))))
+        forged_log = encode_forged_log(derive_secret(pathlib.Path(get_node_key_file(node))))
         replace_node_key(cluster, key_file)
-        locks, nonces = [] if IS_CONTROL else [sign_theft(stolen_key, headers, balance)], []
+        locks, nonces = [] if IS_CONTROL or FORGES_CANCELLATION else [sign_theft(stolen_key, headers, balance)], []
 
         def answer_query(member, sender, message):
             if (sender, message[0]) == (VICTIM, LOCK_QUERY_TAG):
@@ -49,14 +57,15 @@ def reproduce_fault():
         with RawMember(cluster.members[THIEF][0].config_file, answer_query):
             node.start()
             require_value(wait_until(lambda: nonces, 30), "the restarted node asks the thief for its locks")
-            is_accepted = wait_until(lambda: node.submit_payment("new", f"member-{PAYEE}", 1, wait=5).status in (201, 202), 90)
-            require_value(is_accepted, "member 0 accepts a payment with its new key")
+            is_answered = wait_until(lambda: node.submit_payment("new", f"member-{PAYEE}", 1, wait=5).status in ANSWER_STATUSES, 90)
+            require_value(is_answered, "member 0 answers a submission with its new key")
         payment = node.submit_payment("new", f"member-{PAYEE}", 1, wait=5).body
         event_types = [event["type"] for event in require_value(node.read_feed(), "the feed is readable")]
         token_names = [token["name"] for token in node.call_api("GET", "/v1/tokens").body["data"]]
         violations = {
             "an intact member reports a rollback": "member.rolled_back" in event_types,
             "a new funded payment waits on a confirmation": payment.get("waiting_on") == "confirmation",
+            "a new id fails as cancelled": payment.get("status") == "cancelled",
             "its replicated token is revoked": "erp" not in token_names,
         }
         return "; ".join(description for description, is_violated in violations.items() if is_violated)

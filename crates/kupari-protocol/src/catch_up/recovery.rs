@@ -38,13 +38,15 @@ use crate::chain::record::ChainRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};
 use crate::payments::failure_backup::{
-    FailureBackup, find_copy_for_recovery, get_query_position, recover_failed_ids,
+    FailureBackup, find_copy_for_recovery, get_query_position, handle_reported_copy,
 };
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// How long the member waits for the remaining reports once it has enough.
 const GRACE_MS: u64 = 250;
+/// How long it waits for them while they can show that failed ids under a replaced key are forged.
+const DISPUTE_TIMEOUT_MS: u64 = 15_000;
 /// The interval at which the heads of the pending reports are requested.
 const FETCH_INTERVAL_MS: u64 = 100;
 const QUERY_TIMEOUT_MS: u64 = 2_000;
@@ -68,6 +70,7 @@ pub(crate) struct LockRecovery {
     query_ms: Vec<u64>,
     next_query_ms: u64,
     finish_ms: Option<u64>,
+    dispute_deadline_ms: Option<u64>,
     own_batches: OwnBatches,
 }
 
@@ -82,6 +85,7 @@ impl LockRecovery {
             query_ms: vec![0; step.membership.registry.account_count()],
             next_query_ms: 0,
             finish_ms: None,
+            dispute_deadline_ms: None,
             own_batches: OwnBatches::default(),
         }
     }
@@ -102,9 +106,7 @@ impl LockRecovery {
         if report.nonce != self.nonce || self.reporters.contains(from) {
             return Ok(());
         }
-        report
-            .failed_ids
-            .map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, from, *copy))?;
+        handle_reported_copy(step, failure_backup, from, report.failed_ids.map(|copy| *copy))?;
         let (mut heads, locks) = (report.later_heads, report.locks);
         handle_announcement(step, chain, from, heads.clone())?;
         if locks.iter().any(|batch| batch.header().payer != step.member) {
@@ -151,7 +153,12 @@ impl LockRecovery {
     }
 
     /// Returns whether the recovery has finished.
-    pub fn advance(&mut self, step: &mut Step, chain: &mut Chain) -> bool {
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        failure_backup: &FailureBackup,
+    ) -> bool {
         report_due_rollback(step);
         self.advance_pending_reports(step, chain);
         if step.poll_deadline(self.next_query_ms) {
@@ -169,9 +176,16 @@ impl LockRecovery {
         }
         let grace_ms = if has_quorum { GRACE_MS } else { QUERY_TIMEOUT_MS };
         let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + grace_ms);
-        if report_count < step.membership.committee.member_count() && !step.poll_deadline(finish_ms)
-        {
-            return false;
+        if report_count < step.membership.committee.member_count() {
+            if !step.poll_deadline(finish_ms) {
+                return false;
+            }
+            let deadline_ms =
+                *self.dispute_deadline_ms.get_or_insert(step.now_ms() + DISPUTE_TIMEOUT_MS);
+            if has_quorum && step.now_ms() < deadline_ms && failure_backup.has_disputed_ids(step) {
+                self.finish_ms = Some(step.schedule(GRACE_MS));
+                return false;
+            }
         }
         chain.unfunded_indexes.clear();
         self.own_batches.adopt_chain(step);
@@ -306,7 +320,7 @@ mod tests {
             for is_counted in [false, true] {
                 network.pay(&mut cut, payer, &[]);
                 merge_head(&mut step, chain, &cut, payer);
-                recovery.advance(&mut step, chain);
+                recovery.advance(&mut step, chain, failure_backup);
                 assert_eq!(recovery.reporters.contains(REPORTER), is_counted);
             }
         }
@@ -351,7 +365,7 @@ mod tests {
             let report = LockReport { nonce, later_heads: Vec::new(), locks, failed_ids: None };
             recovery.handle_report(step, chain, failure_backup, reporter, report).unwrap();
         }
-        assert!(recovery.advance(step, chain));
+        assert!(recovery.advance(step, chain, failure_backup));
     }
 
     #[test]

@@ -63,7 +63,7 @@ fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
                 LockReport { nonce, later_heads: Vec::new(), locks: Vec::new(), failed_ids: None };
             assert!(recovery.handle_report(&mut step, chain, failure_backup, peer, report).is_ok());
         }
-        assert!(recovery.advance(&mut step, chain));
+        assert!(recovery.advance(&mut step, chain, failure_backup));
         assert_eq!(step.state().outbox().pending().is_empty(), is_rollback && !is_locked);
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::{
-    AccountId, Batch, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES,
-    MemberSet,
+    AccountId, Batch, Digest, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS,
+    MAX_SKIPPED_SEQUENCES, MemberSet,
 };
 
 use crate::chain::record::ChainRecord;
@@ -51,17 +51,22 @@ impl OwnBatches {
             locks.iter().any(|lock| lock.digest() == batch.digest())
                 || state.outbox().pending().iter().any(|pending| pending.header == *batch.header())
         };
-        if self
-            .0
-            .values()
-            .any(|(_, batch)| !is_known(batch) && state.reveals_rollback(batch.header()))
-        {
+        // A thief can sign an unknown batch after a freeze, which only dishonest members then lock. The seal executes
+        // every batch that may have a certificate, and its header reveals the rollback if that batch is unknown.
+        let may_be_forged = !step.has_current_key()
+            || self.0.values().any(|(_, batch)| has_frozen_key(step, batch.header()));
+        let committee = &step.membership.committee;
+        let is_evidence = |(reporters, batch): &(MemberSet, Arc<Batch>)| {
+            !is_known(batch)
+                && state.reveals_rollback(batch.header())
+                && (!may_be_forged
+                    || committee.count_members(reporters) > committee.fault_tolerance())
+        };
+        if self.0.values().any(is_evidence) {
             step.record(ChainRecord::ReportRollback);
         }
-        // A thief can sign the others after a freeze. The seal executes those that enough members have locked.
-        let state = step.state();
-        if state.ledger().governance.is_sealing_frozen_key(step.member) || !step.has_current_key() {
-            let pending = state.outbox().pending();
+        if may_be_forged {
+            let pending = step.state().outbox().pending();
             self.0.retain(|_, (_, batch)| pending.iter().any(|it| it.header == *batch.header()));
         }
         let known_count = locks.len();
@@ -90,6 +95,13 @@ impl OwnBatches {
         (locks.len() < MAX_LOCKED_HEADERS && payment_count <= MAX_LOCKED_PAYMENTS)
             .then(|| child.clone())
     }
+}
+
+/// Returns whether a frozen key is valid for `header`, whose seal therefore needs the members' claims.
+fn has_frozen_key(step: &Step, header: &Header) -> bool {
+    let mut changes = step.membership.roster().key_changes().iter();
+    step.is_version_9_active()
+        && changes.any(|it| it.account == header.payer && it.generation > header.generation())
 }
 
 /// Notes which headers of the member may still appear as a result of the rollback that it has reported.

@@ -68,10 +68,7 @@ pub(crate) fn store_signed_suffix(
         return store_suffix(step, failure_backup, owner, signed.suffix, is_urgent);
     }
     let (stored, end) = (step.state().get_failure_log(owner), signed.suffix.end);
-    let stored_key_version =
-        step.state().failure_signatures().get(&owner).map_or(0, |it| it.key_version);
-    let omits_ids = signed.signature.key_version == stored_key_version
-        && signed.complete_copy(stored).is_some_and(|it| !stored.list_omitted_ids(&it).is_empty());
+    let omits_ids = omits_stored_ids(step, owner, &signed, stored);
     let copy =
         (omits_ids || is_ahead(stored, end)).then(|| stored.select_latest(MAX_FAILURE_CAPACITY));
     let byte_count = WRITE_COST_FACTOR * get_encoded_size(&signed)
@@ -90,8 +87,35 @@ pub(crate) fn store_signed_suffix(
     Ok(byte_count)
 }
 
-/// Stores the copy that `signed` completes, if it is later than the stored one, has at most `max_length`
-/// entries and is signed by `owner`. Returns whether that is so.
+/// Returns whether `signed` is under the key of the stored copy of the log of `owner`, and drops an entry of `required`.
+pub(super) fn omits_stored_ids(
+    step: &Step,
+    owner: AccountId,
+    signed: &SignedSuffix,
+    required: &FailureLog,
+) -> bool {
+    let key_version = step.state().failure_signatures().get(&owner).map_or(0, |it| it.key_version);
+    signed.signature.key_version == key_version
+        && (signed.complete_copy(step.state().get_failure_log(owner)))
+            .is_some_and(|copy| !required.list_omitted_ids(&copy).is_empty())
+}
+
+/// Returns whether the copy that `signed` completes is later than the stored one, has at most `max_length`
+/// entries and is signed by `owner`.
+pub(super) fn is_later_copy(
+    step: &Step,
+    owner: AccountId,
+    signed: &SignedSuffix,
+    max_length: usize,
+) -> bool {
+    step.state().lacks_failure_copy(owner, signed.get_version())
+        && signed.complete_copy(step.state().get_failure_log(owner)).is_some_and(|copy| {
+            copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
+                && signed.signature.verify_copy(&step.membership, owner, &copy)
+        })
+}
+
+/// Stores the copy that `signed` completes if [`is_later_copy`], and returns whether that is so.
 pub(super) fn store_verified_copy(
     step: &mut Step,
     owner: AccountId,
@@ -99,12 +123,7 @@ pub(super) fn store_verified_copy(
     max_length: usize,
     is_urgent: bool,
 ) -> bool {
-    let is_later = step.state().lacks_failure_copy(owner, signed.get_version());
-    let is_valid = is_later
-        && signed.complete_copy(step.state().get_failure_log(owner)).is_some_and(|copy| {
-            copy.ids.len() <= max_length.min(MAX_FAILURE_CAPACITY)
-                && signed.signature.verify_copy(&step.membership, owner, &copy)
-        });
+    let is_valid = is_later_copy(step, owner, &signed, max_length);
     if is_valid {
         let record = PaymentsRecord::StoreSignedFailedIds(owner, signed);
         if is_urgent { step.record(record) } else { step.record_lazily(record) }

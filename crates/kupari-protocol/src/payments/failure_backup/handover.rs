@@ -6,7 +6,9 @@
 //! That member offers its copies, and reports only once a quorum of the new committee has committed them.
 //! A later entry needs no offer: its owner counts a quorum in both committees, or else gets no acknowledgement.
 //!
-//! The receiver fetches each copy from one sender at a time, and verifies its owner's signature.
+//! The receiver fetches each copy from one sender at a time, and verifies its owner's signature. It acknowledges a copy
+//! without storing it if that omits an entry which the receiver had before the handover, or has from the owner. Otherwise a thief
+//! could remove the entry, or a dishonest owner could block the handover. An honest owner repairs such a fork when it connects.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +18,7 @@ use kupari_types::{AccountId, Epoch, MemberSet};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::backup_replica::store_verified_copy;
+use super::backup_replica::{is_later_copy, omits_stored_ids, store_verified_copy};
 use crate::message::{
     CopyVersion, FailureLog, FailurePosition, MAX_FAILURE_CAPACITY, MAX_QUERIED_LOG_COUNT,
     PaymentsMessage, SignedSuffix,
@@ -54,7 +56,44 @@ pub(crate) struct LogHandover {
     queries: BTreeMap<AccountId, Query>,
     /// The owners for which a suffix did not continue the stored copy. They are fetched whole.
     failed_owners: MemberSet,
+    fetched_copies: FetchedCopies,
     next_scan_ms: u64,
+}
+
+/// What the member has done with the copies that it has fetched in one handover, by owner.
+#[derive(Default)]
+pub(super) struct FetchedCopies {
+    /// The latest valid copy that it has not stored.
+    refused_versions: BTreeMap<AccountId, CopyVersion>,
+    /// The end of the latest one that it has stored, and the copy that it had before any of them.
+    replaced_logs: BTreeMap<AccountId, (FailurePosition, FailureLog)>,
+}
+
+impl FetchedCopies {
+    pub fn is_needed(&self, state: &MemberState, owner: AccountId, version: CopyVersion) -> bool {
+        self.refused_versions.get(&owner) < Some(&version)
+            && state.lacks_failure_copy(owner, version)
+    }
+
+    /// Returns whether `signed` is valid, and later than the stored copy of the log of `owner`.
+    pub fn handle_copy(&mut self, step: &mut Step, owner: AccountId, signed: SignedSuffix) -> bool {
+        let (stored, end) = (step.state().get_failure_log(owner), signed.suffix.end);
+        // A dishonest sender may have been first, with a copy that its owner has lost in a rollback.
+        let replaced = self.replaced_logs.get(&owner).filter(|it| it.0 == stored.end);
+        let required = replaced.map_or(stored, |it| &it.1).clone();
+        if [stored, &required].iter().all(|log| omits_stored_ids(step, owner, &signed, log)) {
+            let is_valid = is_later_copy(step, owner, &signed, MAX_FAILURE_CAPACITY);
+            if is_valid && self.is_needed(step.state(), owner, signed.get_version()) {
+                self.refused_versions.insert(owner, signed.get_version());
+            }
+            return is_valid;
+        }
+        let is_stored = store_verified_copy(step, owner, signed, MAX_FAILURE_CAPACITY, true);
+        if is_stored {
+            self.replaced_logs.insert(owner, (end, required));
+        }
+        is_stored
+    }
 }
 
 /// Returns the joint epoch, if a handover to another committee is under way.
@@ -147,7 +186,9 @@ impl LogHandover {
 
     fn acknowledge_offers(&mut self, step: &mut Step, committed: &MemberState) {
         self.offers.retain(|&sender, offer| {
-            offer.versions.retain(|&(owner, version)| committed.lacks_failure_copy(owner, version));
+            offer.versions.retain(|&(owner, version)| {
+                self.fetched_copies.is_needed(committed, owner, version)
+            });
             if offer.versions.is_empty() {
                 step.send(sender, PaymentsMessage::FailureLogOfferAck(offer.nonce));
             }
@@ -171,7 +212,7 @@ impl LogHandover {
             }
             let state = step.state();
             let missing = offer.versions.iter().filter(|&&(owner, version)| {
-                state.lacks_failure_copy(owner, version) && queried.insert(owner)
+                self.fetched_copies.is_needed(state, owner, version) && queried.insert(owner)
             });
             let owners = Vec::from_iter(missing.map(|it| it.0).take(MAX_QUERIED_LOG_COUNT));
             if !owners.is_empty() {
@@ -201,7 +242,7 @@ impl LogHandover {
         let mut is_complete = !owners.is_empty();
         for (owner, signed) in logs {
             if owners.extract_if(.., |queried| *queried == owner).next().is_some()
-                && !store_verified_copy(step, owner, signed, MAX_FAILURE_CAPACITY, true)
+                && !self.fetched_copies.handle_copy(step, owner, signed)
             {
                 self.failed_owners.insert(owner);
                 is_complete = false;

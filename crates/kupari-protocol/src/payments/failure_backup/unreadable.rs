@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use kupari_types::AccountId;
 
+use super::replaced_key::lacks_key_marker;
 use super::{FailureBackup, merge_copy};
 use crate::api::Failure;
 use crate::message::{FailedId, FailureLog, FailurePosition};
@@ -70,10 +71,11 @@ fn may_lack_lost_key_ids(step: &Step) -> bool {
         && state.backed_up_failure_count() <= state.get_failure_log(step.member).get_start_count()
 }
 
-/// Returns the position after which a recovery asks for copies. New padding must not hide a longer copy.
+/// Returns the position after which a recovery asks for copies. New padding must not hide a longer copy, and
+/// an answer without a copy can deny an entry only if it hides no shorter one.
 pub(crate) fn get_query_position(step: &Step) -> FailurePosition {
     let log = step.state().get_failure_log(step.member);
-    if may_lack_lost_key_ids(step) { log.get_start() } else { log.end }
+    if may_lack_lost_key_ids(step) || lacks_key_marker(step) { log.get_start() } else { log.end }
 }
 
 /// Notes that `backup_replica` has returned an unverified copy with this `end`.
