@@ -392,3 +392,45 @@ fn payer_completes_backed_up_receipts_with_the_certificate_of_a_descendant() -> 
     simulation.start_member(PAYEE)?;
     simulation.finish_with_details()
 }
+
+/// The payer loses its disks with two withdrawals in flight, which `decide_window` then has executed.
+fn recover_pending_withdrawals(decide_window: fn(&mut Simulation, &Bundle) -> Outcome) -> Outcome {
+    let mut config = create_window_config(7);
+    (config.tuning.receipt_backup_count, config.tuning.recent_bytes) = (3, 0);
+    let mut simulation = start_network(config)?;
+    let ledger = simulation.membership.config.ledger_payee();
+    let batches = simulation.fill_window(&[ledger, AccountId(3), ledger], 3)?;
+    simulation.run_for(1_000)?;
+    simulation.crash_member(PAYER);
+    let last_bundle = simulation.lock_batches(&batches, &list_members(2..7))?;
+    decide_window(&mut simulation, &last_bundle)?;
+    simulation.network.filter = None;
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.wait_for("the withdrawals' ids", |simulation| {
+        let process = simulation.hosts[simulation.get_hosts(PAYER)[0]].process.as_ref().unwrap();
+        let state = process.node.get_committed_state();
+        state.cut().get_totals(PAYER).get(ledger) > 0 && !state.has_forgotten_ids()
+    })?;
+    assert_eq!(simulation.wait_for_sequences()?, [1, 2, 3]);
+    simulation.finish_with_details()
+}
+
+#[test]
+fn pending_withdrawal_that_a_seal_executes_keeps_its_id() -> Outcome {
+    recover_pending_withdrawals(|simulation, _| {
+        simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+        simulation.wait_for_seal(PAYER)
+    })
+}
+
+#[test]
+fn pending_withdrawal_that_is_certified_without_its_payer_keeps_its_id() -> Outcome {
+    recover_pending_withdrawals(|simulation, last_bundle| {
+        simulation.reveal_certificate(last_bundle, &list_members(2..7))
+    })
+}
+
+#[test]
+fn pending_withdrawal_that_the_recovery_finishes_keeps_its_id() -> Outcome {
+    recover_pending_withdrawals(|_, _| Ok(()))
+}
