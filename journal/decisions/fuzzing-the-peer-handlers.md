@@ -46,3 +46,6 @@ The edges include every instance of generic code, and the code that only clients
 ## With every message and transaction
 
 Ten guided processes ran 126,435 cases in 2.9 core-hours, and reached about 44,000 of 205,460 edges each. None failed. The build was from shortly after "Fuzz every kind of transaction and message under coverage guidance", so it lacked the later fixes.
+
+Later runs had two failures. One was a [missing range that overlapped an earlier event](../bugs/events-and-statements/old-format-range-omits-a-sequence.md). The other was the checker's own overflow: a dishonest payer's details added up to more than 2^64, while its row paid 2^64 - 1.
+The payee rightly refused the details and reported the row's sum. The checker now limits the details to that sum. Both are stored cases.

@@ -440,8 +440,9 @@ mod tests {
     }
 
     /// Minimized cases that made a log unreadable, overflowed the trie of totals, indexed beyond packed
-    /// payments, and made a missing range overlap an earlier event. A change to the actions gives them another meaning.
-    const STORED_CASES: [&str; 4] = [
+    /// payments, made a missing range overlap an earlier event, and had details above the sum of their row.
+    /// A change to the actions gives them another meaning.
+    const STORED_CASES: [&str; 5] = [
         "133637df51dc6822,6e704210f312fa9f,db89718eeb857acb",
         "7d592c872f0fc081,c42d0249461f21f3,f568d0c5823a4f34",
         "a9bfe38c3b34e6e7,ddf4a24268e3e59f,ecff462cfb9701ca",
@@ -451,6 +452,9 @@ mod tests {
          183d6c718ee90eaf,e264ff24fbd4a8d4,1ac485c2e2f5d61e,12b3c7c3b9be6979,22883efbdaec5810,\
          9d5d68e8c62929f,3b5e37f1ed54f9dd,5e725104cb019d05,d85824bdbcafe1b0,1e77328ec4d4718,\
          9a61dbcc84523f4a,1b38883080a36de8",
+        "46ef1f70cdcbedb6,f1401662301b5ad4,7424526653ea9690,dc59267ee97f4f7d,351e4d5ad7d95a90,\
+         bef7059b0f357b67,8078973c851ef789,1c915ce0bec93602,85e1600f1c93ce45,a9028d94f76c2e14,\
+         52bb655aef93784c,c64cf4b4af4e8c5d,a3367044c4a6a08b",
     ];
 
     #[test]

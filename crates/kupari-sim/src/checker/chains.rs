@@ -103,6 +103,14 @@ impl Chains {
         header: &Header,
         payments: impl Iterator<Item = (AccountId, u64)>,
     ) {
+        // The sum of a row saturates, so a dishonest payer's details can exceed what its row pays.
+        let mut remaining_amounts = BTreeMap::new();
+        let payments = payments.map(|(payee, amount)| {
+            let remaining_amount = remaining_amounts.entry(payee).or_insert(u64::MAX);
+            let amount = amount.min(*remaining_amount);
+            *remaining_amount -= amount;
+            (payee, amount)
+        });
         self.details.entry(header.compute_digest()).or_insert_with(|| payments.collect());
     }
 
