@@ -72,6 +72,15 @@ function describeStatus(payment) {
     const meaning = `Unless funds arrive first, it ${outcome} when its time comes.`;
     return { label: "scheduled", tone: "warning", meaning };
   }
+  if (
+    payment.hold &&
+    !payment.released_by &&
+    ["funds", "process_after"].includes(waiting_on ?? "")
+  ) {
+    const condition = waiting_on === "funds" ? "there are enough" : "its time comes";
+    const meaning = `It reserves its funds when ${condition}, and is paid only if you release it.`;
+    return { ...STATUSES[status], ...CAUSES[waiting_on ?? ""], meaning };
+  }
   if (status === "queued" && payment.on_insufficient_funds === "refuse" && mayLackFunds(payment)) {
     const meaning = "Not paid yet. It is refused if funds are missing when its turn comes.";
     return { ...STATUSES[status], meaning };
@@ -164,13 +173,17 @@ function describeOtherRows({ atomic_count = 1, atomic_total_minor, currency }) {
 }
 
 /** @param {AcceptedPayment} payment */
-function describeHold({ hold, waiting_on, released_by }) {
-  if (!hold || waiting_on !== "approval") {
+function describeHold({ hold, status, waiting_on, released_by }) {
+  if (!hold || status !== "queued" || waiting_on === "release") {
     return null;
+  }
+  const condition = "It is paid only if it is released before it expires.";
+  if (waiting_on !== "approval") {
+    return released_by ? "It has been released." : condition;
   }
   return released_by
     ? "It has been released already, so an approval pays it."
-    : "An approval reserves the funds. It is paid only if it is released before it expires.";
+    : `An approval reserves the funds. ${condition} A release needs no further approval, and may come at any moment.`;
 }
 
 /** @param {AcceptedPayment} payment */

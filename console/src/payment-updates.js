@@ -9,7 +9,7 @@ import { sleep } from "./time.js";
 
 const POLL_DELAY_MS = 1000;
 const LOST_TEXT = "Your servers no longer have this payment. Enter it again if it is still due.";
-const MUTABLE_FIELDS = /** @type {const} */ (["status", "waiting_on"]);
+const MUTABLE_FIELDS = /** @type {const} */ (["status", "waiting_on", "released_by", "suspended"]);
 
 /** @param {{id: string | null}} payment An outgoing one. */
 export function getPaymentPath({ id }) {

@@ -182,12 +182,38 @@ async function showAtomicRows(client, { atomic_id = "", atomic_count = 1, curren
 }
 
 /**
+ * Returns the payments that `payment` may repeat by the node's rule, which include itself.
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} payment
+ */
+async function listDuplicates(client, payment) {
+  const { id, payee, amount_minor, reference, memo, invoice, shipment, leg, refund_of } = payment;
+  const rows = [{ id, payee, amount_minor, reference, memo, invoice, shipment, leg, refund_of }];
+  /** @type {ListedPayment[]} */
+  const payments = [];
+  /** @type {string | null} */
+  let cursor = null;
+  do {
+    /** @type {{result: Page<ListedPayment>}} */
+    const { result } = await client.postJson(
+      "payment-checks/duplicates",
+      cursor ? { cursor } : {},
+      rows,
+    );
+    payments.push(...result.data);
+    cursor = result.next_cursor;
+  } while (cursor !== null && payments.length < REPLACEMENT_SEARCH_LIMIT);
+  return payments;
+}
+
+/**
  * Returns another payment of the invoice of a held payment, which may have replaced it. As in
  * the node's check, an id counts as an invoice number only if the amounts are equal.
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
  */
-async function findReplacement(client, { id, payee, amount_minor, invoice, reference }) {
+async function findReplacement(client, payment) {
+  const { id, payee, amount_minor, invoice, reference } = payment;
   const query = { direction: "outgoing", counterparty: payee, text_match: "loose" };
   /**
    * @param {string} field
@@ -200,12 +226,13 @@ async function findReplacement(client, { id, payee, amount_minor, invoice, refer
       : [];
     return matches.filter((other) => !requiresEqualAmount || other.amount_minor === amount_minor);
   };
-  const results = await Promise.all(
-    ["invoice", "reference", "id"].flatMap((field) => [
+  const results = await Promise.all([
+    listDuplicates(client, payment),
+    ...["invoice", "reference", "id"].flatMap((field) => [
       listMatches(field, invoice || reference, field === "id"),
       listMatches(field, id, true),
     ]),
-  );
+  ]);
   return results.flat().find((other) => other.id !== id && canBePaid(other));
 }
 

@@ -2,7 +2,7 @@
 
 import { join } from "node:path";
 import { runKupari } from "./fixture.js";
-import { assertStopped, devnet, findPayButton, testSpending } from "./steps.js";
+import { assertStopped, devnet, findPayButton, searchPayments, testSpending } from "./steps.js";
 
 /** The options of a held payment, those of its replacement, and whether the review must stop. */
 const CASES = /** @type {const} */ ([
@@ -10,10 +10,16 @@ const CASES = /** @type {const} */ ([
   ["--amount 12 --id INV-89", "--amount 12 --id erp-2 --invoice inv89", true],
   ["--amount 13 --id INV-90", "--amount 13 --id inv90", true],
   ["--amount 14 --id erp-3 --invoice 91", "--amount 1 --id 91", false],
+  [
+    "--amount 15 --id erp-4 --invoice 4711",
+    "--amount 15 --id erp-5 --reference Invoice_4711",
+    true,
+  ],
+  ["--amount 16 --id erp-6 --shipment S-7", "--amount 16 --id erp-7 --shipment S-7", true],
 ]);
 const PAY_COMMAND = "pay --member 0 --payee member-1";
 
-testSpending("an id counts as the invoice of a replacement", 3700n, async (page) => {
+testSpending("an id, a reference or a shipment identifies a replacement", 6800n, async (page) => {
   const dueTime = new Date(Date.now() + 86_400_000).toISOString();
   for (const [held] of CASES) {
     await devnet.runCommand(`${PAY_COMMAND} ${held} --process-after ${dueTime}`);
@@ -25,8 +31,8 @@ testSpending("an id counts as the invoice of a replacement", 3700n, async (page)
   await devnet.runCommand("devnet up");
   for (const [held, replacement, isDuplicate] of CASES) {
     await devnet.runCommand(`${PAY_COMMAND} ${replacement}`);
-    await page
-      .locator("#waiting-payments tr")
+    await (await searchPayments(page, {}))
+      .locator("tr")
       .filter({ hasText: new RegExp(`on hold.*−${held.split(" ")[1]}\\.00`) })
       .getByRole("button")
       .click();

@@ -132,6 +132,35 @@ testSignedIn("an approver is told that a revocation has suspended a payment", as
   await dialog.getByText("Cancelled by").waitFor();
 });
 
+testSignedIn("a hold's dialog says whether it still needs a release", async (page) => {
+  const rules = "--name planner --permissions read,pay --approval-above 5";
+  const token = (await devnet.runCommand(`tokens create --member 0 ${rules}`)).trim();
+  /**
+   * @param {string} path
+   * @param {object} body
+   */
+  const postJson = async (path, body) => {
+    const init = { method: "POST", headers: { Authorization: `Bearer ${token}` } };
+    const url = `${devnet.getNode().url}/v1/${path}`;
+    assert.ok((await fetch(url, { ...init, body: JSON.stringify(body) })).ok);
+  };
+  const process_after = new Date(Date.now() + 86_400_000).toISOString();
+  const hold = { payee: "member-1", hold: true };
+  await postJson("payments", { ...hold, id: "later", amount_minor: "123", process_after });
+  const row = page.locator("#waiting-payments tr", { hasText: "1.23" });
+  await page.reload();
+  await row.getByRole("button").click();
+  await page.getByRole("dialog").getByText("is paid only if you release it").waitFor();
+  await page.keyboard.press("Escape");
+
+  await postJson("payments", { ...hold, id: "large", amount_minor: "800" });
+  const dialog = await openWaitingPayment(page, "approval");
+  await dialog.getByText("An approval reserves the funds").waitFor();
+  await postJson("payments/large/release", {});
+  await dialog.getByText("so an approval pays it").waitFor();
+  await Promise.all(["later", "large"].map((id) => postJson(`payments/${id}/cancel`, {})));
+});
+
 testSpending("a received payment is refunded in part from its details", -500n, async (page) => {
   await devnet.runCommand("pay --member 2 --payee member-0 --amount 8 --invoice REFUND-1");
   await page.locator("#live-payments tr", { hasText: "REFUND-1" }).getByRole("button").click();
