@@ -54,6 +54,8 @@ use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 const UNINDEXED_HISTORY_BYTES: u64 = 32 << 20;
 /// How much of the history is indexed at a time. A query may wait for one step, or do it.
 const INDEX_STEP_BYTES: u64 = 64 << 10;
+/// Less than the API's search threads, so that a hung archive leaves some to the other queries.
+const MAX_ARCHIVE_READ_COUNT: usize = 12;
 /// How long a query waits for the index.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a query waits for this node to apply what the leader has.
@@ -97,7 +99,7 @@ impl Reports {
         let maintenance_offset = if index_path.exists() { 0 } else { UNINDEXED_HISTORY_BYTES };
         Self {
             ledger,
-            history,
+            history: history.limit_archive_reads(MAX_ARCHIVE_READ_COUNT),
             index_path,
             segment_bytes: SEGMENT_BYTES,
             index: Mutex::default(),

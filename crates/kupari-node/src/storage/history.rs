@@ -1,6 +1,7 @@
 //! The member's history on disk: a file of frames, an index derived from it, and a cache.
 
 mod archive;
+mod archive_limit;
 mod archiver;
 mod cache;
 mod damage;
@@ -198,7 +199,7 @@ impl DiskHistory {
 
     /// Returns read-only access for other threads.
     pub fn create_reader(&self) -> HistoryReader {
-        HistoryReader(self.file.clone())
+        HistoryReader(self.file.clone(), None)
     }
 
     pub(super) fn get_file(&self) -> &Arc<HistoryFile> {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 
+use super::archive_limit::ArchiveLimit;
 use super::file::{HistoryFile, parse_frame, parse_position};
 use crate::storage::file::{is_corruption, is_media_error};
 
 /// Read-only access to the history. It never writes, so it may outlive the storage. Every entry
 /// is verified against the chained checksums, so a concurrent truncation causes only an error.
 #[derive(Clone)]
-pub struct HistoryReader(pub(super) Arc<HistoryFile>);
+pub struct HistoryReader(pub(super) Arc<HistoryFile>, pub(super) Option<Arc<ArchiveLimit>>);
 
 /// Reads entries through a buffer.
 pub struct EntryScanner<'a> {
@@ -22,6 +23,18 @@ pub struct EntryScanner<'a> {
 }
 
 impl HistoryReader {
+    /// Returns a reader that, together with its clones, has at most `max_read_count` reads in the archive.
+    pub fn limit_archive_reads(self, max_read_count: usize) -> Self {
+        Self(self.0, Some(ArchiveLimit::new(max_read_count).into()))
+    }
+
+    fn read_at(&self, output: &mut [u8], offset: u64) -> io::Result<()> {
+        match self.1.as_ref().filter(|_| offset < self.0.get_archived_bytes()) {
+            Some(limit) => limit.run_read(|| self.0.read_appended(output, offset)),
+            None => self.0.read_appended(output, offset),
+        }
+    }
+
     /// Returns the offset after the last appended entry.
     pub fn get_length(&self) -> u64 {
         self.0.get_appended_length()
@@ -68,12 +81,12 @@ impl EntryScanner<'_> {
         if offset < self.buffer_offset || offset + output.len() as u64 > buffer_end {
             let length = self.read_ahead_bytes.min(self.reader.get_length().saturating_sub(offset));
             if output.len() as u64 >= length {
-                return self.reader.0.read_appended(output, offset);
+                return self.reader.read_at(output, offset);
             }
             // Taken, so that a failed read leaves the buffer empty.
             let mut buffer = std::mem::take(&mut self.buffer);
             buffer.resize(length as usize, 0);
-            self.reader.0.read_appended(&mut buffer, offset)?;
+            self.reader.read_at(&mut buffer, offset)?;
             (self.buffer, self.buffer_offset) = (buffer, offset);
         }
         let start = (offset - self.buffer_offset) as usize;
