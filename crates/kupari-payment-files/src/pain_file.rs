@@ -46,6 +46,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Resu
         let message_id = require_text(header, "MsgId")?;
         let mut reader = Reader { validator, message_id, line: 0, zone };
         require_text(header, "NbOfTxs")?;
+        check_stray_dates(header, &["CreDtTm"])?;
 
         let mut totals = Totals::default();
         for group in &outline.groups {
@@ -162,13 +163,7 @@ impl Reader<'_> {
 
     /// Returns the options that `element` states, and `defaults` for the others.
     fn read_options(&self, element: Node, defaults: Options) -> Result<Options> {
-        let names = element.children().map(|child| child.tag_name().name());
-        for name in names.filter(|&name| name != "ReqdExctnDt") {
-            let lowercase_name = name.to_ascii_lowercase();
-            let is_date =
-                ["exctnd", "exctd", "execdt", "executiond"].map(|it| lowercase_name.contains(it));
-            ensure!(!is_date.contains(&true), "{name} may be a misspelled ReqdExctnDt");
-        }
+        check_stray_dates(element, &["ReqdExctnDt", "PoolgAdjstmntDt"])?;
         let date_element = find_element(element, "ReqdExctnDt")?;
         let texts = match date_element.and_then(join_text_nodes) {
             Some(_) => list_texts(element, &["ReqdExctnDt"])?,
@@ -254,6 +249,33 @@ impl Reader<'_> {
         self.validator.add_row(self.line, &cells);
         Ok(amount)
     }
+}
+
+/// Fails if `element` has what may be an execution date outside its children with the `known_names`.
+/// Ignoring it would pay at once.
+fn check_stray_dates(element: Node, known_names: &[&str]) -> Result<()> {
+    let get_name = |node: Node| node.tag_name().name().to_owned();
+    let is_execution_date = |node: &Node| {
+        let name = get_name(*node).to_ascii_lowercase();
+        ["exctnd", "exctd", "execdt", "executiond"].iter().any(|part| name.contains(part))
+    };
+    let has_date_value = |node: Node| {
+        let text = join_text_nodes(node).filter(|text| text.contains('-'));
+        text.is_some_and(|text| parse_xml_time(&text, &TimeZone::UTC).is_ok())
+            || node.children().any(|it| it.has_tag_name("Dt") || it.has_tag_name("DtTm"))
+    };
+    for child in element.children().filter(|&it| !known_names.contains(&&*get_name(it))) {
+        // An id may look like a date, and a tax has a date of its own.
+        let name = get_name(child);
+        let is_date = !name.ends_with("Id")
+            && name != "Tax"
+            && (name.ends_with("Dt") || has_date_value(child));
+        if let Some(date) = child.descendants().find(is_execution_date).or(is_date.then_some(child))
+        {
+            bail!("{} may be a misspelled or misplaced ReqdExctnDt", get_name(date));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the only credit transfer initiation below `root`. Versions and national variants differ

@@ -9,6 +9,6 @@
 **Fix.** It counts toward every other restored token, unless the queued payment precedes the rollback and so names the real submitter. The history does not depend on this count.
 
 **It returned once.** The record `Recover`, which keeps a retry's `accepted_at`, replaced `Deliver` for exactly these payments, and the count did not know it. CI caught that. Both records now count.
-By reading, a retry in another Unicode spelling counts twice toward its own token.
+A retry in another Unicode spelling then counted twice toward its own token, because the record names it by its queue index. Those retries are now discounted too.
 
-**Tests.** `controls/repro_restore_renews_daily_limit.py`.
+**Tests.** `controls/restore_renews_daily_limit` and `controls/respelled_retry_counts_twice`.

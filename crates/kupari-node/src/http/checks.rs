@@ -292,8 +292,8 @@ fn check_ids(
         let (id, failure) = (normalize_text(&request.remittance.id), id_failures.next().flatten());
         let is_payable = if let Some(payment) = payments.get(&*id) {
             row.check.existing = Some(convert_row(&api.node, payment.clone()).into());
-            row.check.error =
-                find_conflict(&request, &payment.clone().into(), payment.options.is_some());
+            let recovered_at_ms = payment.options.is_none().then_some(payment.time_ms);
+            row.check.error = find_conflict(&request, &payment.clone().into(), recovered_at_ms);
             row.own_payment = row.check.error.is_none().then(|| payment.clone());
             row.own_payment.as_ref().is_some_and(is_held)
         } else {
@@ -302,7 +302,7 @@ fn check_ids(
             // A submission creates its payment from the first row with the id.
             let first_row = earlier_rows.entry(id.into_owned()).or_insert_with(|| request.clone());
             let payment = create_view(first_row.clone(), failure.unwrap_or(Failure::Cancelled));
-            row.check.error = find_conflict(&request, &payment, true);
+            row.check.error = find_conflict(&request, &payment, None);
             if failure.is_some() {
                 row.check.existing = Some(convert_row(&api.node, payment.into()).into());
             }
@@ -399,9 +399,9 @@ fn create_view(request: PaymentRequest, failure: Failure) -> PaymentView {
 fn find_conflict(
     request: &PaymentRequest,
     payment: &PaymentView,
-    are_options_known: bool,
+    recovered_at_ms: Option<u64>,
 ) -> Option<Box<Problem>> {
-    let field = request.find_different_field(payment, are_options_known)?.to_owned();
+    let field = request.find_different_field(payment, recovered_at_ms)?.to_owned();
     let id = request.remittance.id.clone();
     Some(ApiError::from(PaymentError::IdConflict { id, field }).0.into())
 }

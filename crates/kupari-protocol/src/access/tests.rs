@@ -6,7 +6,7 @@ use kupari_types::testing::TestNetwork;
 use kupari_types::{AccountId, Cut, ReceiptGroup, Remittance};
 
 use super::Actor;
-use super::actions::suspend_if_revoked;
+use super::actions::{suspend_if_revoked, unblock_payments};
 use super::record::AccessRecord;
 use super::refunds::{RefundLimits, check_held_refund};
 use super::tokens::{Revocations, authenticate};
@@ -19,6 +19,7 @@ use crate::feed::record::FeedRecord;
 use crate::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, MemoryHistory, SentBatch,
 };
+use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, HistorySink, MemberState};
 use crate::step::Step;
@@ -133,6 +134,25 @@ fn revocation_covers_each_secret_that_had_the_name_and_each_name_of_those() {
         step.now.monotonic_ms = now_ms;
         revocations.register_token(&mut step, &credential);
         assert_eq!(authenticate(&step, credential, false).is_ok(), is_valid, "{name} {byte}");
+    }
+}
+
+/// Replacing a token is how its rules change, so the new one is the same submitter.
+#[test]
+fn replacement_of_a_token_cannot_approve_the_payments_of_that_token() {
+    let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+    let mut request = create_request("id", 5);
+    request.options.created_by = "erp".into();
+    step.record(create_acceptance(request));
+    let (mut revocations, admin) = (Revocations::default(), Actor::default());
+    revocations.revoke_token(&mut step, &admin, "erp".into(), Some([1; 32])).unwrap();
+    for (name, expected) in [("erp", Err(AccessError::OwnPayment("id".into()))), ("other", Ok(()))]
+    {
+        let credential = Credential { name: name.into(), hash: [2; 32], is_configured: true };
+        let actor = authenticate(&step, credential, false).unwrap();
+        let (builder, ids) = (&mut BatchBuilder::default(), ["id".to_owned()]);
+        let result = unblock_payments(&mut step, builder, &actor, ActionKind::Approve, &ids);
+        assert_eq!(result, expected.map_err(Into::into));
     }
 }
 

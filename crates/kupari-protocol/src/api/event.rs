@@ -220,7 +220,7 @@ pub struct BalanceCrossing {
 }
 
 /// Saved payments between two members whose details could not be obtained. An incoming range
-/// overlaps an earlier event only if its payer left out a receipt without saying so, or that event is of a batch in format 1 or 2.
+/// overlaps an earlier event only if an earlier release delivered that one after an omitted receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MissingRange {
     /// The other member.

@@ -14,6 +14,8 @@ use super::{AtomicGroup, PaymentControls, TokenName};
 const MAX_METADATA_ENTRIES: usize = 16;
 /// The limit on the keys and values of one payment's metadata.
 pub const MAX_METADATA_BYTES: usize = 1_024;
+/// How far the clock that timed a recovery may be behind the one that found the payment due.
+const CLOCK_MARGIN_MS: u64 = 5 * 60 * 1_000;
 
 /// A payment as a client submits it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -275,11 +277,11 @@ impl PaymentRequest {
     }
 
     /// Returns the API name of the first field in which `self` differs from the `accepted` payment.
-    /// The options are compared only if `are_options_known`.
+    /// Of the options of a recovered one, it is only known that it was due before `recovered_at_ms`.
     pub fn find_different_field(
         &self,
         accepted: &super::PaymentView,
-        are_options_known: bool,
+        recovered_at_ms: Option<u64>,
     ) -> Option<&'static str> {
         let texts = self.remittance.list_texts().into_iter().zip(accepted.remittance.list_texts());
         let texts = REMITTANCE_TEXTS.into_iter().zip(texts);
@@ -289,6 +291,9 @@ impl PaymentRequest {
         let get_place = |options: &SparseOptions| {
             options.get_group().map(|group| AtomicGroup { nonce: 0, ..group })
         };
+        let is_due_later = recovered_at_ms.is_some_and(|time_ms| {
+            a.process_after_ms > Some(time_ms.saturating_add(CLOCK_MARGIN_MS))
+        });
         let options = [
             ("hold", is_hold(&self.options) != is_hold(&accepted.options)),
             // A row of an atomic request may be repeated by itself.
@@ -310,7 +315,8 @@ impl PaymentRequest {
                 self.remittance.get_refunded_sequence()
                     != accepted.remittance.get_refunded_sequence(),
             )])
-            .chain(options.into_iter().filter(|_| are_options_known))
+            .chain(options.into_iter().filter(|_| recovered_at_ms.is_none()))
+            .chain([("process_after", is_due_later)])
             .find_map(|(field, is_different)| is_different.then_some(field))
     }
 }

@@ -6,6 +6,7 @@ use std::io;
 use kupari_types::{MAX_BATCH_REMITTANCE_BYTES, MAX_BATCH_ROWS};
 
 use super::capacity::{QueueSize, ReservedFunds};
+use super::limited_cancellations::find_row_cancelled_alone;
 use super::views::find_id_failures;
 use crate::access::admission::Admission;
 use crate::api::{Failure, PaymentError, PaymentRequest, RequestError};
@@ -45,6 +46,11 @@ pub(super) fn check_group(
             true => RequestError::create_forgotten_payments(),
             false => RequestError::AtomicRow(index as u32, PaymentError::IdConflict { id, field }),
         }));
+    }
+    if let Some(index) = find_row_cancelled_alone(step, committed, payments)? {
+        let (id, field) = (payments[index].remittance.id.clone(), "atomic".to_owned());
+        let error = PaymentError::IdConflict { id, field };
+        return Ok(Err(RequestError::AtomicRow(index as u32, error)));
     }
     let (mut admission, mut queue_size) = (admission.clone(), QueueSize::new(step));
     let (mut remittance_bytes, mut payees) = (0, BTreeSet::new());

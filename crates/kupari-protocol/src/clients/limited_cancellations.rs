@@ -86,6 +86,26 @@ pub(super) fn has_limited_cancellation(
     Ok(false)
 }
 
+/// Returns the index of a row of the atomic `group` that a token has cancelled, if no token has cancelled the
+/// whole group. That row must not be paid, and the token may not use up the ids of the others.
+pub(super) fn find_row_cancelled_alone(
+    step: &Step,
+    committed: &mut Committed<'_>,
+    group: &[PaymentRequest],
+) -> io::Result<Option<usize>> {
+    let (rows, mut first_index) = (group.iter().map(|row| (row.payee, row.amount)), None);
+    for (index, (request, row)) in group.iter().zip(rows.clone()).enumerate() {
+        let id = &request.remittance.id;
+        if has_limited_cancellation(step, committed, id, std::iter::once(row))? {
+            if has_limited_cancellation(step, committed, id, rows.clone())? {
+                return Ok(None);
+            }
+            first_index.get_or_insert(index);
+        }
+    }
+    Ok(first_index)
+}
+
 /// Cancels the unused id of each of `payments` to which a limited cancellation applies.
 pub(super) fn apply_limited_cancellations(
     step: &mut Step,

@@ -110,7 +110,7 @@ pub(super) fn drop_abandoned_payments(
             && !state.decided_failures().contains_key(&queue_index)
             && !state.omitted_payments().sequences.contains_key(&queue_index)
             && let Some(queued) = PaymentLookup::from_parts(step, state, <_>::default()).find(&id)
-            && let Some(field) = request.find_different_field(&queued.view, true)
+            && let Some(field) = request.find_different_field(&queued.view, None)
         {
             tracing::warn!(id, field, "replacing a restored payment by that of the discarded log");
             step.record(PaymentsRecord::DropPayment(queue_index));

@@ -8,7 +8,7 @@ use kupari_client::MemberClient;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{
     Currency, DuplicateCriterion, ErrorCode, ListedPayment, NewPayment, PaymentCheck,
-    PaymentStatus, RefusalReason, Timestamp, WaitingOn,
+    PaymentStatus, Problem, RefusalReason, Timestamp, WaitingOn,
 };
 use kupari_node::reports::InvoiceGroups;
 
@@ -23,6 +23,9 @@ pub struct RowCheck {
     /// Whether a submission would be rejected. The token's limits do not count: the daily one may admit
     /// the row by the time of its submission, so it must be previewed and checked for duplicates.
     pub has_error: bool,
+    /// That error, if the id is unused. The row is then neither previewed nor checked for duplicates, so
+    /// the run must not submit it: the cause may have ended by then.
+    pub rejection: Option<Rc<Problem>>,
     pub existing: Option<ExistingPayment>,
     pub duplicate: Option<(DuplicateCriterion, Rc<EarlierPayment>)>,
 }
@@ -101,8 +104,10 @@ impl RowCheck {
             other_spelling: payment.id.filter(|id| id != row.id()).map(Into::into),
         });
         let duplicate_of = check.duplicate_of.map(|payment| Rc::new((*payment).into()));
+        let error = check.error.filter(|error| error.code != ErrorCode::LimitExceeded);
         Self {
-            has_error: check.error.is_some_and(|error| error.code != ErrorCode::LimitExceeded),
+            has_error: error.is_some(),
+            rejection: error.filter(|_| existing.is_none()).map(Rc::from),
             existing,
             duplicate: check.duplicate_criterion.zip(duplicate_of),
         }

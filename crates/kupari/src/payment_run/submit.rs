@@ -105,6 +105,14 @@ fn get_priority_rank(row: &Row) -> u8 {
     }
 }
 
+/// Returns the outcomes of an atomic request that has `problem`. The rows that an earlier run has
+/// submitted keep their statuses.
+fn reject_atomic_request(checks: &[RowCheck], problem: Rc<Problem>) -> Vec<Outcome> {
+    eprintln!("warning: the atomic request was rejected: {problem}");
+    let get_outcome = |check| Some(AcceptedRow::from_check(check).ok_or_else(|| problem.clone()));
+    checks.iter().map(get_outcome).collect()
+}
+
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// With `is_atomic`, every request has all rows.
@@ -118,9 +126,13 @@ pub async fn submit_rows(
     should_confirm: bool,
     is_atomic: bool,
 ) -> (Vec<Outcome>, Result<()>) {
+    if is_atomic && let Some(problem) = checks.iter().find_map(|check| check.rejection.clone()) {
+        return (reject_atomic_request(checks, problem), Ok(()));
+    }
     // A saved row needs no request.
-    let get_known_outcome = |check| {
-        AcceptedRow::from_check(check).filter(|it| it.status.is_saved() && !is_atomic).map(Ok)
+    let get_known_outcome = |check: &RowCheck| {
+        let saved = AcceptedRow::from_check(check).filter(|it| it.status.is_saved() && !is_atomic);
+        saved.map(Ok).or_else(|| check.rejection.clone().map(Err))
     };
     let mut outcomes: Vec<Outcome> = checks.iter().map(get_known_outcome).collect();
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
@@ -186,12 +198,7 @@ pub async fn submit_rows(
                         && !is_in_doubt[0]
                         && outcomes[0].is_none() =>
                 {
-                    // The rows that an earlier run has submitted keep their statuses.
-                    eprintln!("warning: the atomic request was rejected: {problem}");
-                    let problem = Rc::new(problem);
-                    let get_outcome =
-                        |check| Some(AcceptedRow::from_check(check).ok_or_else(|| problem.clone()));
-                    return (checks.iter().map(get_outcome).collect(), Ok(()));
+                    return (reject_atomic_request(checks, problem.into()), Ok(()));
                 }
                 Err(error) => return (outcomes, Err(error.into())),
             };
