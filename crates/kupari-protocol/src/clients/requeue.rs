@@ -48,7 +48,7 @@ impl Clients {
             step.working.ids.resolve_id(committed.history, &mut request.remittance.id)?;
             let lookup = PaymentLookup::from_parts(step, step.state(), <_>::default());
             let queued = lookup.find(&request.remittance.id);
-            if queued.is_some_and(|it| request.find_different_field(&it.view, true).is_none()) {
+            if queued.is_some_and(|it| request.find_different_field(&it.view, None).is_none()) {
                 restore_actions(step, batch_builder, request);
             }
         }
