@@ -125,7 +125,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
     let restriction_layer = from_fn_with_state(shared.clone(), restrict_former_member);
     let server = Server {
         access: access.clone(),
-        head_memory: HeadMemory::new(shared.membership.get()),
+        head_memory: HeadMemory::new(&shared.membership.get()),
         sender_turns: (0..=MAX_MEMBER_COUNT).map(|_| Arc::new(Semaphore::new(1))).collect(),
         shared,
         upload_memory: Capacity::new(MAX_BUFFERED_BYTES),
@@ -200,7 +200,7 @@ struct NonceQuery {
 }
 
 fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> Response {
-    let body = encode(&LedgerSigned::sign(shared.membership.get(), &*shared.keys, statement));
+    let body = encode(&LedgerSigned::sign(&shared.membership.get(), &*shared.keys, statement));
     ([(CONTENT_TYPE, BINARY)], body).into_response()
 }
 
@@ -212,7 +212,7 @@ async fn get_height(
     let (shared, nonce) = (&server.shared, query?.nonce);
     let view = server.confirm_publication().await?.view.clone();
     if let Some(member) = parse_header(&headers, ABSTAINER_HEADER)?.map(AccountId)
-        && !shared.lock_evidence().is_height_confirmed(shared.membership.get(), &view, member)
+        && !shared.lock_evidence().is_height_confirmed(&shared.membership.get(), &view, member)
     {
         return Err(ApiError::UnconfirmedHeight);
     }
@@ -276,7 +276,7 @@ async fn get_accounts(
             .into_response()),
         Some(account) if account.is_light() => Err(ApiError::RestrictedReader),
         Some(member) => {
-            let mut list = AccountList::from_view(membership, &publication.view);
+            let mut list = AccountList::from_view(&membership, &publication.view);
             list.data.retain(|account| account.name == membership.registry.get_name(member));
             Ok(Json(list).into_response())
         }
@@ -422,7 +422,7 @@ async fn submit_transaction(
     Extension(sender): Extension<Reader>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let max_bytes = Limits::from_membership(server.shared.membership.get()).get_max_body_bytes();
+    let max_bytes = Limits::from_membership(&server.shared.membership.get()).get_max_body_bytes();
     let upload = Upload::new(&server.upload_memory, sender);
     let start_height = server.shared.get_publication().view.height;
     let bytes = upload.read_body(body, max_bytes).await?;
@@ -450,7 +450,7 @@ fn admit_transaction(
     }
     // Anyone else could use a slow upload to replay the transaction after its outcome is forgotten.
     let own_upload = uploader.filter(|&(member, _)| signed.sender() == Some(member));
-    let transaction = AuthenticatedTransaction::new(shared.membership.get(), signed)?;
+    let transaction = AuthenticatedTransaction::new(&shared.membership.get(), signed)?;
     let requested_id = transaction.get_id();
     let start_height = own_upload.map_or(u64::MAX, |(_, height)| height);
     let status = shared.lock_mempool().admit_upload(transaction, start_height)?;

@@ -206,7 +206,7 @@ impl Shared {
         let heads = query.head_indexes.as_ref().map(|head_indexes| {
             let heads = AcceptedHeads::select(block, accepted, head_indexes);
             sealed_rows = rows.select(&heads.entries);
-            LedgerSigned::sign(self.membership.get(), &*self.keys, heads)
+            LedgerSigned::sign(&self.membership.get(), &*self.keys, heads)
         });
         let mut suffix = encode(&heads);
         encode_extension(&sealed_rows, &mut suffix).expect("writing to a Vec cannot fail");
@@ -415,7 +415,7 @@ impl Producer {
     /// Continues from the blocks that another process has stored on the mirror.
     async fn reload_chain(&mut self) -> Result<()> {
         let Shared { membership, keys, store, .. } = &*self.shared;
-        self.chain = Chain::load(store, membership.get(), keys).await?;
+        self.chain = Chain::load(store, &membership.get(), keys).await?;
         membership.update(self.chain.contract.membership());
         let membership = self.chain.contract.membership();
         (self.was_followed, self.is_gap_check_due) = (None, true);
@@ -477,7 +477,7 @@ impl Producer {
         contract.set_time_confirmed(is_devnet || self.shared.lock_clock().has_heard_majority());
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = contract.execute_block(time_ms, transactions);
-        let block = encode(&LedgerSigned::sign(membership.get(), &**keys, executed.block.clone()));
+        let block = encode(&LedgerSigned::sign(&membership.get(), &**keys, executed.block.clone()));
         let mut files = encode_settlement_files(
             contract.membership(),
             catalog,
@@ -511,9 +511,9 @@ impl Producer {
         let (Shared { membership, keys, .. }, height) = (&*self.shared, executed.block.height);
         let previous = self.shared.get_publication();
         membership.update(self.chain.contract.membership());
-        let publication = Publication::new(membership.get(), keys, &self.chain, Some(&previous))?;
+        let publication = Publication::new(&membership.get(), keys, &self.chain, Some(&previous))?;
         self.shared.lock_clock().set_committee(&membership.get().committee);
-        publication.update_former_members(membership.get(), &self.shared.former_members);
+        publication.update_former_members(&membership.get(), &self.shared.former_members);
         self.shared.lock_evidence().add_block(&publication.view);
         self.digest_file.write_digest(&publication.view);
         // Under one lock, so a client that sees either the view or an outcome can see the other.

@@ -151,12 +151,12 @@ impl NodeHandle {
     }
 
     /// Returns the members of the network, as of the latest block.
-    pub fn membership(&self) -> &Arc<Membership> {
+    pub fn membership(&self) -> Arc<Membership> {
         self.membership.get()
     }
 
     /// Like [`Self::membership`], without the accounts that this node knows only from its log.
-    pub fn signed_membership(&self) -> &Arc<Membership> {
+    pub fn signed_membership(&self) -> Arc<Membership> {
         self.membership.get_signed()
     }
 

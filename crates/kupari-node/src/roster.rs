@@ -33,7 +33,7 @@ pub fn load_latest_membership(config: &Config, known: &Arc<Membership>) -> Resul
     {
         latest.update(&known.with_roster(&view.governance.roster));
     }
-    Ok(latest.get().clone())
+    Ok(latest.get())
 }
 
 /// Returns whether a node of this network answers at `address`. The kernel accepts connections for a paused one too.

@@ -82,8 +82,9 @@ impl AccessControl {
 
     /// Looks the key up at each request, so a credential ends when its key is replaced.
     fn find_reader(&self, credential: &Credential) -> Option<Reader> {
-        let (genesis, key) = (self.membership.get().config.genesis(), credential.key);
-        let registry = &self.membership.get().registry;
+        let membership = self.membership.get();
+        let (genesis, key) = (membership.config.genesis(), credential.key);
+        let registry = &membership.registry;
         let mut firms = registry.iter_firms().map(|(member, _)| member);
         let member = firms.find(|&member| registry.find_signing_key(member) == Some(&key));
         let member = member.or_else(|| registry.light().find_by_key(&key));
@@ -91,8 +92,7 @@ impl AccessControl {
             member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
         let is_recent =
             [0, 1].map(|age| self.compute_challenge(age)).contains(&credential.challenge);
-        (is_known && is_recent && credential.verify(self.membership.get()))
-            .then_some(Reader(member))
+        (is_known && is_recent && credential.verify(&membership)).then_some(Reader(member))
     }
 
     fn create_challenge(&self) -> ApiError {

@@ -41,10 +41,9 @@ pub(super) async fn find_accounts(
         ))
     };
     let query: LightQuery = decode(&bytes).map_err(|_| create_error())?;
-    let (directory, view) = (
-        server.shared.membership.get().registry.light(),
-        server.shared.get_publication().view.clone(),
-    );
+    let membership = server.shared.membership.get();
+    let (directory, view) =
+        (membership.registry.light(), server.shared.get_publication().view.clone());
     let ids: Vec<_> = match &query {
         LightQuery::Names(names) => {
             names.iter().filter_map(|it| directory.find_by_name(it)).collect()

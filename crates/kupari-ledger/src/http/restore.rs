@@ -70,7 +70,7 @@ async fn add_view(
     body: Body,
 ) -> Result<(), ApiError> {
     let upload = Upload::new(&server.upload_memory, reader);
-    let view = read_view(server.access.membership.get(), upload, body).await?;
+    let view = read_view(&server.access.membership.get(), upload, body).await?;
     let latest = &server.access.membership;
     latest.update(&latest.get().with_roster(&view.governance.roster));
     server.collector.lock().await.add_view(view);
@@ -84,7 +84,7 @@ async fn add_unsigned_view(
 ) -> Result<(), ApiError> {
     let member = server.access.require_member(reader)?;
     let view = read_unsigned_view(Upload::new(&server.upload_memory, reader), body).await?;
-    server.collector.lock().await.add_unsigned_view(server.access.membership.get(), member, view);
+    server.collector.lock().await.add_unsigned_view(&server.access.membership.get(), member, view);
     Err(ApiError::Restoring)
 }
 
@@ -132,7 +132,7 @@ impl RestoreServer {
         + Send
         + 'static,
     ) -> Result<(), ApiError> {
-        let membership = self.access.membership.get().clone();
+        let membership = self.access.membership.get();
         let max_bytes = MAX_VIEW_BYTES + Limits::from_membership(&membership).get_max_body_bytes();
         let upload = Upload::new(&self.upload_memory, reader);
         let bytes = upload.read_body(body, max_bytes).await?;

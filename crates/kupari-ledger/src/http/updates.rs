@@ -71,7 +71,7 @@ pub(super) async fn get_update(
         if !query.has_view && !latest.lineage.has_restore() {
             shared
                 .rollback
-                .report_unknown_block(shared.membership.get(), member, query.after)
+                .report_unknown_block(&shared.membership.get(), member, query.after)
                 .await;
         }
         return Err(ApiError::LostBlock(query.after.height));
@@ -137,8 +137,9 @@ pub(super) async fn confirm_view(
     body: Body,
 ) -> Result<StatusCode, ApiError> {
     let shared = &server.shared;
-    let view = read_view(shared.membership.get(), Upload::new(&server.upload_memory, reader), body)
-        .await?;
+    let view =
+        read_view(&shared.membership.get(), Upload::new(&server.upload_memory, reader), body)
+            .await?;
     let block = view.get_block_id();
     let latest = server.confirm_publication().await?.view.clone();
     if shared.has_block(&latest, block, Some(view.block_digest)) || latest.has_discarded_view(&view)

@@ -40,7 +40,7 @@ pub(super) async fn list_daily_statements(
     Query(query): Query<DailyStatementQuery>,
 ) -> Result<Json<DailyStatementPage>, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)?;
-    let membership = api.node.membership().clone();
+    let membership = api.node.membership();
     let page = read_catalog(&api, u64::MAX, query.cursor, move |catalog, listing| {
         let ids = catalog.ids.clone();
         let mut days = iter_days(&ids, query.cursor, listing.settled_time_ms);
@@ -69,7 +69,7 @@ pub(super) async fn get_daily_statement(
     Path(date): Path<Date>,
     version: Version,
 ) -> Result<Response, ApiError> {
-    let membership = api.node.membership().clone();
+    let membership = api.node.membership();
     let found = read_catalog(&api, u64::MAX, Some(date), move |catalog, listing| {
         let day = iter_days(&catalog.ids, Some(date), listing.settled_time_ms).next();
         let Some(day) = day.filter(|day| day.date == date) else { return Ok(None) };

@@ -217,7 +217,7 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
     let upgrade = &status.governance.upgrade;
     let next_format_height = upgrade.activation.map(|activation| activation.get_height());
     let supported_version =
-        match status.governance.can_announce_version(node.membership(), node.member()) {
+        match status.governance.can_announce_version(&node.membership(), node.member()) {
             true => upgrade.get_member_version(node.member()).min(NEWEST_FORMAT_VERSION),
             false => NEWEST_FORMAT_VERSION,
         };

@@ -307,7 +307,7 @@ pub(super) fn convert_request(
     if payment.hold {
         request.options.controls_mut().is_hold = true;
     }
-    request.validate(membership, api.node.member())?;
+    request.validate(&membership, api.node.member())?;
     Ok(request)
 }
 

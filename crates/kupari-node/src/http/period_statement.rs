@@ -42,7 +42,7 @@ pub(super) async fn get_period_statement(
         let detail = format!("to is {to}, but must be from {from} to the year 9998");
         ApiError::new(ErrorCode::InvalidParameter, "to", detail)
     })?;
-    let membership = api.node.membership().clone();
+    let membership = api.node.membership();
     let found =
         read_catalog(&api, u64::MAX, Some(get_date(times_ms.end)), move |catalog, listing| {
             let [start, end] = [times_ms.start, times_ms.end]

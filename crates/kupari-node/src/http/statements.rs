@@ -60,7 +60,7 @@ pub(super) async fn list_statements(
     let last = query.cursor.map_or(Ok(u64::MAX), |cursor| cursor.parse()).map_err(|_| {
         ApiError::new(ErrorCode::InvalidParameter, "cursor", "cursor must be a page's next_cursor")
     })?;
-    let membership = api.node.membership().clone();
+    let membership = api.node.membership();
     let page = read_catalog(&api, last, None, move |catalog, _| {
         let end = catalog.ids.partition_point(|id| id.number <= last);
         let start = end.saturating_sub(limit as usize);
@@ -106,7 +106,7 @@ pub(super) async fn get_statement(
         let detail = format!("there is no statement {number}; /v1/statements lists them");
         ApiError::new(ErrorCode::NotFound, "number", detail)
     })?;
-    let period = Period::new(api.node.membership().clone(), statement);
+    let period = Period::new(api.node.membership(), statement);
     stream_statement(&api, period, listing, format, version).await
 }
 

@@ -262,7 +262,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             })
         }
         EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) => {
-            EventData::StatementCreated(summarize_statement(node.membership(), &statement))
+            EventData::StatementCreated(summarize_statement(&node.membership(), &statement))
         }
         EventBody::RolledBack(rollback) => {
             EventData::RolledBack(json::Rollback { queued_count: rollback.queued_count })

@@ -34,7 +34,7 @@ pub(super) async fn maintain_timestamps(
     history: HistoryReader,
     ledger: LedgerClient,
 ) {
-    let parameters = &node.membership().config.genesis().parameters;
+    let parameters = node.membership().config.genesis().parameters;
     let window_ms = parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
     let interval = Duration::from_millis(window_ms / ATTEMPTS_PER_WINDOW).min(MAX_INTERVAL);
     loop {

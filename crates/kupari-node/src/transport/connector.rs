@@ -143,7 +143,7 @@ impl Connector {
         start: Instant,
         mut role: DialRole,
     ) {
-        let member = self.handshaker.membership.get().registry.get_name(remote.member);
+        let member = self.handshaker.membership.get().registry.get_name(remote.member).to_owned();
         let is_sibling = matches!(role, DialRole::Sibling(_));
         let mut backoff = self.handshaker.get_limits(remote).backoff;
         let mut connect_timeout = match role {

@@ -155,7 +155,7 @@ impl Transport {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let (membership, local) = (handshaker.membership.get(), handshaker.local.member);
-                let cipher = PairCipher::new(membership, keys, local, remote)?;
+                let cipher = PairCipher::new(&membership, keys, local, remote)?;
                 entry.insert(Pair { cipher, recent_salts: VecDeque::new() })
             }
         })

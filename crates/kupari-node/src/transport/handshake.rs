@@ -314,7 +314,7 @@ impl Handshaker {
         if member == self.local.member {
             identities.record_duplicate_sibling(replica, source);
         }
-        let member = self.membership.get().registry.get_name(member);
+        let member = self.membership.get().registry.get_name(member).to_owned();
         tracing::warn!(member, replica, %source, "refused a duplicate of a running node");
         Refusal::Duplicate
     }

@@ -59,7 +59,8 @@ impl Handshaker {
         stream: &mut TcpStream,
     ) -> io::Result<()> {
         let membership = self.membership.get();
-        if *hello == create_query(membership) && self.lock_policy().admission.admit_roster_query() {
+        if *hello == create_query(&membership) && self.lock_policy().admission.admit_roster_query()
+        {
             stream.write_all(&encode(membership.roster())).await?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::ledger::SignedMemberView;
-use kupari_types::{Epoch, Roster};
+use kupari_types::{Epoch, MAX_KEY_HISTORY_BYTES, Roster};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced};
@@ -12,8 +12,8 @@ use crate::message::FailoverMessage;
 use crate::scheduler::Class::Control;
 use crate::scheduler::Traffic;
 
-/// Holds the keys of the most accounts, and thousands of committees.
-const MAX_ROSTER_BYTES: usize = 1 << 20;
+/// Holds the keys of the most accounts, thousands of committees, and every key change that half of them may make.
+const MAX_ROSTER_BYTES: usize = (1 << 20) + MAX_KEY_HISTORY_BYTES / 2;
 
 define_tagged_enum! {
     /// A message about failover or the accounts, which needs no leader.
@@ -56,8 +56,37 @@ impl MessageLimits for NodeMessage {
             // Each sender gets one answer in five seconds.
             Self::ViewQuery { .. } => (0, Paced),
             // One signature is checked for each query of the recipient.
-            Self::View(_) => (2 * MAX_ROSTER_BYTES, Linear),
+            Self::View(_) => (MAX_ROSTER_BYTES + (1 << 20), Linear),
         };
         Bound::new(variable_bytes, work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::encoding::get_encoded_size;
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{
+        AccountId, Digest, KeyChange, MAX_KEY_VERSION, MAX_MEMBER_COUNT, MAX_WRAPPED_SECRET_COUNT,
+        NodeKeys,
+    };
+
+    use super::*;
+    use crate::formats::limits::MAX_PEER_MESSAGE_BYTES;
+
+    #[test]
+    fn roster_with_every_key_change_of_a_third_of_the_members_fits_its_message() {
+        let (network, mut roster) = (TestNetwork::new(4, 0), Roster::default());
+        let record = network.membership.registry.find_record(AccountId(0)).unwrap();
+        let secrets = vec![Digest::default(); MAX_WRAPPED_SECRET_COUNT];
+        let keys = NodeKeys::new(record, network.keys[0].as_ref(), secrets);
+        for account in (0..MAX_MEMBER_COUNT as u32 / 3).map(AccountId) {
+            for keys in (0..MAX_KEY_VERSION).flat_map(|_| [None, Some(keys.clone())]) {
+                roster.change_key(KeyChange { account, generation: 1, epoch: 1, keys });
+            }
+        }
+        let message = NodeMessage::Roster(roster.into());
+        let max_bytes = message.get_bound(MAX_MEMBER_COUNT).max_bytes;
+        assert!((get_encoded_size(&message)..MAX_PEER_MESSAGE_BYTES).contains(&max_bytes));
     }
 }
