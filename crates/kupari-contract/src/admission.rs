@@ -96,13 +96,16 @@ impl Contract {
         sender: AccountId,
         record: &AddressRecord,
     ) -> Result<bool, ExecutionError> {
+        let may_set_flag = self.state.governance.upgrade.is_version_9_active();
         let addresses = &mut self.state.governance.addresses;
         let stored = addresses.get(&sender);
         let expected = stored.map_or(1, |stored| stored.serial + 1);
         if stored == Some(record) {
             return Ok(false);
         }
-        if record.serial != expected {
+        let is_reduction =
+            may_set_flag && record.serial == expected | AddressRecord::REDUCTION_FLAG;
+        if record.serial != expected && !is_reduction {
             return Err(ExecutionError::WrongSerial { found: record.serial, expected });
         }
         addresses.insert(sender, record.clone());

@@ -18,7 +18,7 @@ Carrying the old key's record over to the new register was not built. A thief ca
 **Cost.** The fix of the false report needs format version 9. If the lost node did write alone, and no header or endorsement of it is in the cut, the loss of a write that is no change to the queue, such as a new token, has only `member.restarted`.
 A reduction together with a new key needs `lost_replicas = [1]`, and a plain copy of the removed node's directory needs that or a confirmed move.
 
-**What remains.** With a new key and an empty disk, the remaining node looks like a member's only node that has moved. Making it wait would stop that one too. `operator/new_key_makes_reduced_pair_lose_queue --empty-disk` shows the loss.
+With an empty disk too, the remaining node [needed the ledger to show the reduction](empty-only-node-ignores-removed-nodes.md).
 
 **Tests.** `pair_that_loses_a_disk_and_replaces_its_key_reports_a_rollback_only_if_that_node_wrote_alone`, `pair_that_reports_no_rollback_loses_no_hidden_certificate_that_its_sole_writer_has_signed`,
 `operator/trio_becomes_one_node_without_a_restart`, `operator/new_key_makes_reduced_pair_lose_queue`, `operator/reduced_trio_loses_queue_of_removed_node` and `operator/reduced_pair_with_old_disk_loses_queue`. The simulator's random rotations no longer skip a pair that has lost a disk.

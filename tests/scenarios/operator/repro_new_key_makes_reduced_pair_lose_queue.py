@@ -1,10 +1,10 @@
 # fixed:
-# open: --empty-disk
+# fixed: --empty-disk
 """If the removed node of a pair wrote alone, "the remaining one waits" (docs/membership.md), so no `queued` payment is lost.
 
 Node 0 is down, and node 1 queues a hold. The firm reduces itself to one node, and replaces its node key before the
 restart that both changes need. Node 0 then starts with its intact disk. --control keeps the key.
-With --empty-disk, node 0 has lost its disk too, so nothing shows that it was one of a pair.
+With --empty-disk, node 0 has lost its disk too, so only the ledger shows that it was one of a pair.
 """
 
 from support.founded_network import *

@@ -201,3 +201,16 @@ fn replayed_address_record_replaces_no_later_one() {
     fixture.assert_rejected(PAYER, Transaction::SetAddresses(create_record(1)), "serial");
     assert_eq!(fixture.ledger.view().governance.addresses[&PAYER], create_record(2));
 }
+
+#[test]
+fn reduction_flag_needs_version_9_and_stays_in_the_serial() {
+    let flag = AddressRecord::REDUCTION_FLAG;
+    let create_transaction = |serial| {
+        Transaction::SetAddresses(AddressRecord { serial, addresses: vec!["host:1".into()] })
+    };
+    Fixture::from_version(4, 8).assert_rejected(PAYER, create_transaction(flag + 1), "serial");
+    let mut fixture = Fixture::from_version(4, 9);
+    fixture.assert_applied(PAYER, create_transaction(flag + 1));
+    fixture.assert_rejected(PAYER, create_transaction(2), "serial");
+    fixture.assert_applied(PAYER, create_transaction(flag + 2));
+}

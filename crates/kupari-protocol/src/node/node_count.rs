@@ -36,6 +36,9 @@ impl<H: HistoryStore> Node<H> {
             matches!(self.published_node_count, Some((1.., 1))) || self.options.replicas.len() == 2;
         if may_be_reduced && !self.is_removed_node_lost {
             self.replica.wait_for_removed_writer();
+            if self.published_node_count >= Some((AddressRecord::REDUCTION_FLAG, 0)) {
+                self.replica.note_reduction();
+            }
         }
     }
 }

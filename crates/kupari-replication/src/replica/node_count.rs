@@ -20,6 +20,8 @@ pub(super) struct NodeCount {
     is_confirmed: bool,
     /// The node that the member may have removed is not declared lost.
     awaits_removed_writer: bool,
+    /// The ledger shows that the member has had more nodes than one.
+    is_reduced: bool,
     /// This pair's latest recovery was not begun, because it needed that node's log.
     pub lacks_third_log: bool,
     /// This node's disk is empty or restored, so only the register can show whether it was one of a pair.
@@ -48,6 +50,12 @@ impl Replica {
     pub fn wait_for_removed_writer(&mut self) {
         self.node_count.awaits_removed_writer = true;
         self.node_count.reads_register |= self.log_origin != LogOrigin::Intact;
+    }
+
+    /// Notes that the member has removed all nodes but one. An empty register then shows nothing about them,
+    /// because a trio stores no record, and a new node key has a new register.
+    pub fn note_reduction(&mut self) {
+        self.node_count.is_reduced = true;
     }
 
     /// Returns whether the published addresses let this node begin a recovery.
@@ -109,7 +117,12 @@ impl Replica {
                     || self.log.get_last_index() == 0
                     || self.classify_recovery(&Votes::new()) == ClaimKind::Rollback
             }
-            None => self.is_register_reset(),
+            None => {
+                self.is_register_reset()
+                    || self.node_count.is_reduced
+                        && self.takeover.has_prepared
+                        && self.log.get_last_index() == 0
+            }
         };
         self.node_count.awaits_removed_writer
             && self.config.count_configured_nodes() == 1

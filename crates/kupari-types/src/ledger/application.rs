@@ -58,10 +58,16 @@ pub enum ApplicationError {
 /// The peer addresses that a member has published. They replace those in any address book.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AddressRecord {
-    /// The ledger keeps the record with the highest.
+    /// The ledger keeps the record with the highest. It may include [`AddressRecord::REDUCTION_FLAG`].
     pub serial: u64,
     /// The `HOST:PORT` of each node, in replica order. A reader ignores the record if one is malformed.
     pub addresses: Vec<String>,
+}
+
+impl AddressRecord {
+    /// Since format version 9: is added to the serial when the member reduces itself to one node, and stays there.
+    /// The ledger does not know a founder's earlier number of nodes, and a new node key empties the pair's register.
+    pub const REDUCTION_FLAG: u64 = 1 << 32;
 }
 
 /// Checks the number and the sizes of `addresses`.

@@ -14,7 +14,11 @@ pub(super) fn get_owner_keys(account: AccountId) -> SecretKeys {
 
 impl Simulation {
     /// Freezes the key of `member`, and replaces it by `next_version`. Returns once a block shows that.
-    fn change_key(&mut self, member: AccountId, next_version: Option<KeyVersion>) -> Outcome {
+    pub(super) fn change_key(
+        &mut self,
+        member: AccountId,
+        next_version: Option<KeyVersion>,
+    ) -> Outcome {
         let hosts = self.get_hosts(member);
         if hosts.len() == 2 && !self.membership.registry.is_key_frozen(member) {
             let version = self.membership.registry.iter_signing_keys(member).count() as KeyVersion;

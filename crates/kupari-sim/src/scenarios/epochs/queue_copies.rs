@@ -46,3 +46,34 @@ fn queue_of_a_sole_writer_survives_its_disk_a_new_key_and_a_silent_holder() {
     let [early_count, _] = count_payments_around_a_silent_holder().unwrap();
     assert_eq!(early_count, 1, "the queued payment is lost");
 }
+
+/// An open bug: see journal/bugs/replication/stale-sole-writer-flag.md.
+#[test]
+#[should_panic(expected = "the former sole writer has continued without its sibling")]
+fn former_sole_writer_with_a_stale_flag_waits_for_its_sibling_after_a_new_key() {
+    let leads_after_new_key = |is_flag_stale: bool| -> Outcome<bool> {
+        let (mut simulation, [former_writer, sibling]) = start_sole_writer()?;
+        let stale_table = simulation.hosts[former_writer].disk.durable.witness_table.clone();
+        simulation.start_process(sibling)?;
+        simulation.run_for(10_000)?;
+        simulation.crash_process(former_writer);
+        if is_flag_stale {
+            simulation.hosts[former_writer].disk.durable.witness_table = stale_table;
+        }
+        simulation.queue_unfunded_payment()?;
+        simulation.crash_process(sibling);
+        simulation.change_key(PAYER, Some(1))?;
+        simulation.run_for(30_000)?;
+        simulation.checker.note_rollback(PAYER);
+        simulation.hosts[former_writer].key_version = 1;
+        simulation.start_process(former_writer)?;
+        simulation.run_for(30_000)?;
+        let process = simulation.hosts[former_writer].process.as_ref().unwrap();
+        Ok(process.node.get_status().leader.is_some())
+    };
+    assert!(!leads_after_new_key(false).unwrap());
+    assert!(
+        !leads_after_new_key(true).unwrap(),
+        "the former sole writer has continued without its sibling"
+    );
+}

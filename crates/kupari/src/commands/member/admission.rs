@@ -162,8 +162,11 @@ pub(super) async fn publish_addresses(
         })?;
     }
     let session = LedgerSession::for_member(ledger, setup)?;
-    let published = session.get_view().await?.governance.addresses.get(&setup.member).cloned();
-    let serial = published.map_or(1, |record| record.serial + 1);
+    let governance = session.get_view().await?.governance.clone();
+    let mut serial = governance.addresses.get(&setup.member).map_or(1, |record| record.serial + 1);
+    if found == 1 && expected > 1 && governance.upgrade.is_version_9_active() {
+        serial |= AddressRecord::REDUCTION_FLAG;
+    }
     let record =
         AddressRecord { serial, addresses: addresses.iter().map(Address::to_string).collect() };
     let height = session.execute_transaction(&Transaction::SetAddresses(record.clone())).await?;
