@@ -53,19 +53,22 @@ def reproduce_fault():
                 report = nonces[-1] + encode_list([]) + encode_list(locks) + b"\x01" + forged_log
                 member.send_message(VICTIM, bytes([LOCK_REPORT_TAG]) + report)
 
+        def submit_new_payment():
+            response = node.submit_payment("new", f"member-{PAYEE}", 1, wait=5)
+            return response.status in ANSWER_STATUSES and response
+
         copy_view_to_thief(cluster)
         with RawMember(cluster.members[THIEF][0].config_file, answer_query):
             node.start()
             require_value(wait_until(lambda: nonces, 30), "the restarted node asks the thief for its locks")
-            is_answered = wait_until(lambda: node.submit_payment("new", f"member-{PAYEE}", 1, wait=5).status in ANSWER_STATUSES, 90)
-            require_value(is_answered, "member 0 answers a submission with its new key")
-        payment = node.submit_payment("new", f"member-{PAYEE}", 1, wait=5).body
+            require_value(wait_until(submit_new_payment, 90), "member 0 answers a submission with its new key")
+        payment = require_value(wait_until(submit_new_payment, 30), "member 0 answers the repeat").body
         event_types = [event["type"] for event in require_value(node.read_feed(), "the feed is readable")]
         token_names = [token["name"] for token in node.call_api("GET", "/v1/tokens").body["data"]]
         violations = {
             "an intact member reports a rollback": "member.rolled_back" in event_types,
             "a new funded payment waits on a confirmation": payment.get("waiting_on") == "confirmation",
-            "a new id fails as cancelled": payment.get("status") == "cancelled",
+            f"a new id is not accepted: {payment}": payment.get("status") not in ("queued", "pending", *PAID_STATUSES),
             "its replicated token is revoked": "erp" not in token_names,
         }
         return "; ".join(description for description, is_violated in violations.items() if is_violated)
