@@ -111,11 +111,15 @@ pub(crate) fn restore_tokens(step: &mut Step, revocations: &mut Revocations, cop
 
 /// A name has one token at a time, so of two tokens with one name the older one is revoked.
 fn restore_token(step: &mut Step, token: &Token, key: u64) {
+    // A restored log may have copied it again, under a later key than its replacement has.
+    if is_revoked(step, &token.hash) {
+        return;
+    }
     let present_hash = step.state().access.tokens.get(&token.name).map(|it| it.token.hash);
     let is_latest = claim_setting(step, Setting::Token(token.name.clone()), key);
     if present_hash == Some(token.hash) {
         return;
-    } else if !is_latest || is_revoked(step, &token.hash) {
+    } else if !is_latest {
         return log_revocation(step, &token.hash);
     } else if let Some(hash) = present_hash {
         log_revocation(step, &hash);

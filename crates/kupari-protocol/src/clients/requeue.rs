@@ -178,6 +178,7 @@ mod tests {
     use super::*;
     use crate::access::Actor;
     use crate::access::copies::supersede_copies;
+    use crate::access::tokens::Revocations;
     use crate::api::{AccessRequest, BalanceAlert, Credential, Operation, Token};
     use crate::clients::operations::execute_request;
     use crate::feed::record::FeedRecord;
@@ -237,6 +238,20 @@ mod tests {
                 assert_eq!(step.state().balance_alert().unwrap().0.low_below, 2);
             });
         }
+    }
+
+    #[test]
+    fn renewed_copy_of_a_revoked_token_does_not_supersede_its_replacement() {
+        run_during_fetch(|step, committed| {
+            let renewed_copy = QueueCopy { key: 3, ..create_token_copy(1) };
+            requeue_copy(step, committed, create_token_copy(1));
+            Revocations::default()
+                .revoke_token(step, &Actor::default(), "erp".into(), None)
+                .unwrap();
+            requeue_copy(step, committed, renewed_copy);
+            requeue_copy(step, committed, create_token_copy(2));
+            assert_eq!(step.state().access.tokens["erp"].token.hash, [2; 32]);
+        });
     }
 
     #[test]

@@ -5,7 +5,7 @@ use kupari_protocol::message::FeedMessage;
 use kupari_types::AccountId;
 
 use super::{create_config, start_network};
-use crate::client::TrackedPayment;
+use crate::client::{AMOUNT_UNIT, TrackedPayment};
 use crate::disk::DiskImage;
 use crate::host::HostId;
 use crate::report::Outcome;
@@ -52,6 +52,15 @@ impl Simulation {
         self.checker.note_rollback(PAYER);
         self.replace_disk(writer, DiskImage::default());
         self.groups[PAYER.index()].client.payments.pop().unwrap()
+    }
+
+    /// Ignores the client's repeat of a forgotten payment, which is queued until its id is back.
+    pub(super) fn wait_for_requeue(&mut self, host: HostId) -> Outcome {
+        self.wait_for("the requeue", |simulation| {
+            let process = simulation.hosts[host].process.as_ref().unwrap();
+            let payments = process.node.get_committed_state().list_unfinished_payments();
+            payments.iter().any(|it| it.amount >= UNFUNDED_UNIT_COUNT * AMOUNT_UNIT)
+        })
     }
 
     pub(super) fn count_unfinished_payments(&self, host: HostId) -> usize {
@@ -139,5 +148,5 @@ fn queued_payment_survives_if_its_holders_lose_their_disks_in_turn() -> Outcome 
     }
     simulation.wipe_sole_writer(writer);
     simulation.start_member(PAYER)?;
-    simulation.wait_for("the requeue", |it| it.count_unfinished_payments(sibling) == 1)
+    simulation.wait_for_requeue(sibling)
 }

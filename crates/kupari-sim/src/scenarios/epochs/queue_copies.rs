@@ -17,7 +17,7 @@ fn queued_payment_survives_the_departure_of_its_holders() -> Outcome {
     }
     simulation.wipe_sole_writer(writer);
     simulation.start_member(PAYER)?;
-    simulation.wait_for("the requeue", |it| it.count_unfinished_payments(sibling) == 1)
+    simulation.wait_for_requeue(sibling)
 }
 
 /// Returns the length of the queue after its loss and a new key, while one holder is silent and after it has answered.
