@@ -5,6 +5,9 @@
 //! batch that the seal lacks. A quorum includes an honest endorser of every certified header. A batch that a quorum
 //! denies therefore has no certificate, and a report is complete once all of its claims are denied.
 //!
+//! A denial is final. Otherwise one member could deny a batch while its locks execute, and claim it again before the block
+//! ends. The batch would be neither taken nor denied, and the seal would time out.
+//!
 //! Silent members can leave a batch with too few claims and too few denials. It may have a certificate, and a seal
 //! that waited for them would let one payer stall a handover. So it becomes a candidate after [`DENIAL_BLOCK_COUNT`].
 
@@ -24,7 +27,7 @@ pub const DENIAL_BLOCK_COUNT: u64 = 16;
 /// What the seal of a frozen key has collected besides its candidates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FrozenSeal {
-    /// By sender, the claims of its latest report, unless that is complete.
+    /// By sender, the claims that all of its reports share, unless it has a complete one.
     claims: BTreeMap<AccountId, Vec<Digest>>,
     /// The first block with a quorum of reports, complete or not.
     quorum_height: Option<u64>,
@@ -72,8 +75,10 @@ impl Contract {
                 && account.seal.as_ref().is_some_and(|seal| !seal.reporters.contains(sender))
             {
                 let frozen = self.state.frozen_seals.entry(payer).or_default();
-                has_changed |=
-                    frozen.claims.insert(sender, claims.clone()).as_ref() != Some(claims);
+                let earlier_count = frozen.claims.get(&sender).map(Vec::len);
+                let kept_claims = frozen.claims.entry(sender).or_insert_with(|| claims.clone());
+                kept_claims.retain(|claim| claims.contains(claim));
+                has_changed |= earlier_count != Some(kept_claims.len());
             }
         }
         has_changed

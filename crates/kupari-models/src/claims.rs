@@ -157,7 +157,8 @@ impl TransitionSystem for Model {
             Report(member, view) => {
                 require(!has_bit(state.reporters, member))?;
                 let locks = if member == BYZANTINE { 0b111 } else { state.locks[member] };
-                state.claims[member] = Some(locks & !view).filter(|&claims| claims != 0);
+                let claims = locks & !view & state.claims[member].unwrap_or(u8::MAX);
+                state.claims[member] = Some(claims).filter(|&claims| claims != 0);
                 state.reporters |= u8::from(state.claims[member].is_none()) << member;
             }
             Submit(chain) => {

@@ -137,6 +137,27 @@ fn reports_whose_claims_are_denied_end_the_seal() {
 }
 
 #[test]
+fn member_that_alternates_its_claims_does_not_hold_the_seal() {
+    let mut seal = FrozenSeal::new();
+    let chain = [seal.pending.clone(), seal.thefts[0].clone()];
+    let create_report = |claims| {
+        Transaction::ReportClaims(vec![ClaimReport { payer: PAYER, generation: 1, claims }])
+    };
+    seal.submit_locks(THIEF, &chain);
+    seal.report_claims([THIEF.0, 1], &chain[..1]);
+    seal.report_claims([2, 3, 4, 5], &[]);
+    for _ in 0..CLOSING_WINDOW {
+        // The claims fill the thief's share of the seal lane, so its denial executes before the honest locks.
+        let claims = (0..8).map(|number| vec![*chain[0].digest(), create_id(number)]);
+        for claims in claims.chain([vec![create_id(8)]]) {
+            seal.fixture.submit_transaction(THIEF, create_report(claims)).unwrap();
+        }
+        seal.fixture.execute_transaction(AccountId(1), create_locks(&chain[..1]));
+    }
+    assert_eq!(seal.get_outcome(), (0, None));
+}
+
+#[test]
 fn seal_without_a_quorum_keeps_what_one_member_has_submitted() {
     for has_fork in [false, true] {
         let mut seal = FrozenSeal::new();
