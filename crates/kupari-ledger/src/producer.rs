@@ -416,7 +416,6 @@ impl Producer {
     async fn reload_chain(&mut self) -> Result<()> {
         let Shared { membership, keys, store, .. } = &*self.shared;
         self.chain = Chain::load(store, &membership.get(), keys).await?;
-        membership.update(self.chain.contract.membership());
         let membership = self.chain.contract.membership();
         (self.was_followed, self.is_gap_check_due) = (None, true);
         tracing::warn!(
@@ -432,6 +431,7 @@ impl Producer {
             Instant::now().into(),
         );
         let mut mempool = self.shared.lock_mempool();
+        self.shared.membership.update(membership);
         *mempool = Mempool::new(membership.clone(), view);
         self.shared.publication.send_replace(publication);
         Ok(())
@@ -508,17 +508,18 @@ impl Producer {
     }
 
     fn publish_block(&self, executed: &ExecutedBlock, start: Instant) -> Result<()> {
-        let (Shared { membership, keys, .. }, height) = (&*self.shared, executed.block.height);
-        let previous = self.shared.get_publication();
-        membership.update(self.chain.contract.membership());
-        let publication = Publication::new(&membership.get(), keys, &self.chain, Some(&previous))?;
-        self.shared.lock_clock().set_committee(&membership.get().committee);
-        publication.update_former_members(&membership.get(), &self.shared.former_members);
+        let (membership, height) = (self.chain.contract.membership(), executed.block.height);
+        let (keys, previous) = (&self.shared.keys, self.shared.get_publication());
+        let publication = Publication::new(membership, keys, &self.chain, Some(&previous))?;
+        self.shared.lock_clock().set_committee(&membership.committee);
+        publication.update_former_members(membership, &self.shared.former_members);
         self.shared.lock_evidence().add_block(&publication.view);
         self.digest_file.write_digest(&publication.view);
-        // Under one lock, so a client that sees either the view or an outcome can see the other.
+        // Under one lock, so a client that sees either the view or an outcome can see the other, and
+        // the mempool has every account that an authenticated transaction names.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(executed);
+        self.shared.membership.update(membership);
         self.shared.publication.send_replace(publication);
         drop(mempool);
         if !executed.statuses.is_empty() {

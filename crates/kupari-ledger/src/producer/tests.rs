@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use kupari_contract::AuthenticatedTransaction;
-use kupari_types::ledger::{SignedTransaction, Transaction};
+use kupari_types::ledger::{OwnerAction, OwnerRequest, SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use tempfile::TempDir;
 
@@ -211,6 +211,34 @@ async fn stored_digests_refuse_no_block_of_the_chain() {
 async fn resumed_pair_that_lacks_only_one_block_is_noticed_after_a_disk_loss() {
     let is_noticed = is_double_rollback_noticed(4, 1, Some(Restart::WithEmptyDisk)).await;
     assert!(is_noticed, "members follow a ledger that lacks their block");
+}
+
+/// A handler authenticates a transaction before it locks the mempool, which has one queue for each account that it knows.
+#[tokio::test]
+async fn handlers_get_no_membership_before_the_mempool_does() {
+    let machines = TestMachines::new();
+    let TestNetwork { membership, keys, .. } = &machines.network;
+    let mut producer =
+        machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
+    let owner_key = Some(SecretKeys::from_seed(&[1; 32]).get_public_key());
+    let freeze = OwnerAction::ChangeNodeKey { owner_key, node_keys: None };
+    let request = OwnerRequest::new(membership, &producer.get_view(), AccountId(0), freeze);
+    let transaction = Transaction::Owner(request.sign(membership, &*keys[0]));
+    let signed = SignedTransaction { authorization: None, reference_height: 0, transaction };
+    let transaction = AuthenticatedTransaction::new(membership, signed).unwrap();
+    producer.shared.lock_mempool().admit_transaction(transaction).unwrap();
+    let ((executed, _), shared) = (producer.execute_block(1), producer.get_shared());
+    let is_frozen = || shared.membership.get().registry.is_key_frozen(AccountId(0));
+    let was_frozen = std::thread::scope(|scope| {
+        let _mempool = shared.lock_mempool();
+        scope.spawn(|| producer.publish_block(&executed, Instant::now()).unwrap());
+        // The publication locks the mempool next.
+        while !shared.lock_evidence().has_other_block(1, Digest::default()) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        is_frozen()
+    });
+    assert_eq!((was_frozen, is_frozen()), (false, true));
 }
 
 #[tokio::test]
