@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{BlockId, LedgerView};
-use kupari_types::{AccountId, Digest, Membership};
+use kupari_types::{AccountId, Digest, KeyVersion, Membership};
 use tokio::sync::{Mutex, SetOnce};
 
 use crate::Config;
@@ -30,8 +30,8 @@ pub(crate) struct RollbackDetector {
     marker_path: PathBuf,
     /// The height of a lost block, and the contents of the marker.
     loss: SetOnce<(u64, Vec<u8>)>,
-    /// By member, a block that it has named without a proof, and that this ledger lacks.
-    unknown_blocks: Mutex<BTreeMap<AccountId, BlockId>>,
+    /// By member, the version of its key, and a block that it has named without a proof and that this ledger lacks.
+    unknown_blocks: Mutex<BTreeMap<AccountId, (Option<KeyVersion>, BlockId)>>,
 }
 
 impl RollbackDetector {
@@ -82,18 +82,24 @@ impl RollbackDetector {
     }
 
     /// Takes a `block` that `member` has acted on and this ledger lacks. With those of f other members,
-    /// [`RollbackDetector::wait_for_rollback`] returns.
+    /// [`RollbackDetector::wait_for_rollback`] returns. It counts only while `key_version` is the member's, because a
+    /// thief may have named it.
     pub(crate) async fn report_unknown_block(
         &self,
         membership: &Membership,
         member: AccountId,
+        key_version: Option<KeyVersion>,
         block: BlockId,
     ) {
         let mut blocks = self.unknown_blocks.lock().await;
-        blocks.insert(member, block);
-        blocks.retain(|&reporter, _| membership.committee.contains(reporter));
+        blocks.insert(member, (key_version, block));
+        blocks.retain(|&reporter, &mut (version, _)| {
+            let is_current =
+                version.is_some() && version == membership.roster().find_key_version(reporter);
+            is_current && membership.committee.contains(reporter)
+        });
         if blocks.len() > membership.committee.fault_tolerance() {
-            let blocks = Vec::from_iter(blocks.values().copied());
+            let blocks = Vec::from_iter(blocks.values().map(|&(_, block)| block));
             let _ = self.loss.set((find_min_height(&blocks), encode(&blocks)));
         }
     }

@@ -48,6 +48,8 @@ pub(super) async fn get_update(
         return Err(ApiError::RestrictedReader);
     }
     let shared = &server.shared;
+    // The key may be replaced while the body arrives.
+    let key_version = reader.0.and_then(|it| shared.membership.get().roster().find_key_version(it));
     let query = read_query(
         shared.membership.get().registry.account_count(),
         Upload::new(&server.upload_memory, reader),
@@ -71,7 +73,7 @@ pub(super) async fn get_update(
         if !query.has_view && !latest.lineage.has_restore() {
             shared
                 .rollback
-                .report_unknown_block(&shared.membership.get(), member, query.after)
+                .report_unknown_block(&shared.membership.get(), member, key_version, query.after)
                 .await;
         }
         return Err(ApiError::LostBlock(query.after.height));

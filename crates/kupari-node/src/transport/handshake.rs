@@ -256,7 +256,7 @@ impl Handshaker {
             if welcome.has_conflict {
                 let refusal = Refusal::read(&mut stream).await?;
                 if refusal == Refusal::Duplicate {
-                    self.lock_policy().identities.refusing_members.insert(remote.member);
+                    self.lock_policy().identities.record_refusal(remote.member);
                 }
                 return Err(refusal.into());
             }

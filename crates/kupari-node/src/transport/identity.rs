@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{MemberSet, Membership};
+use kupari_types::{AccountId, MemberSet, Membership};
 use tokio::time::Instant;
 
 use super::NodeId;
@@ -20,6 +20,8 @@ use super::NodeId;
 const MIN_OVERLAP: Duration = Duration::from_secs(2);
 /// How long a duplicate is reported after its last attempt to connect.
 const REPORT_DURATION: Duration = Duration::from_secs(600);
+/// Honest members repeat a refusal at each attempt. An older one may be that of a thief whose key has been replaced.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The error with which a duplicate process ends.
 #[derive(Debug, thiserror::Error)]
@@ -69,8 +71,8 @@ pub(super) struct Identities {
     duplicate_siblings: BTreeMap<ReplicaId, (IpAddr, Instant)>,
     /// The nodes of which a second process has tried to connect since the last tick.
     pub contested_nodes: BTreeSet<NodeId>,
-    /// The members that have refused this process as a duplicate.
-    pub refusing_members: MemberSet,
+    /// By member, when it has last refused this process as a duplicate.
+    refusal_times: BTreeMap<AccountId, Instant>,
 }
 
 impl Identities {
@@ -93,6 +95,10 @@ impl Identities {
         (process.id == process_id).then_some(process)
     }
 
+    pub fn record_refusal(&mut self, member: AccountId) {
+        self.refusal_times.insert(member, Instant::now());
+    }
+
     pub fn record_duplicate_sibling(&mut self, replica: ReplicaId, source: IpAddr) {
         self.duplicate_siblings.insert(replica, (source, Instant::now()));
     }
@@ -110,7 +116,9 @@ impl Identities {
         membership: &Membership,
         local: NodeId,
     ) -> Result<(), DuplicateNodeError> {
-        let members = &self.refusing_members;
+        let recent =
+            self.refusal_times.iter().filter(|(_, time)| time.elapsed() < REFUSAL_LIFETIME);
+        let members: &MemberSet = &recent.map(|(&member, _)| member).collect();
         if members.contains(local.member)
             || membership.committee.count_members(members) > membership.committee.fault_tolerance()
         {
@@ -124,9 +132,21 @@ impl Identities {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{AccountId, Committee, Roster};
+    use kupari_types::{Committee, Roster};
 
     use super::*;
+
+    #[test]
+    fn old_refusal_does_not_stop_a_node() {
+        let membership = TestNetwork::new(4, 0).membership;
+        let local = NodeId { member: AccountId(0), replica: 0 };
+        let mut identities = Identities::default();
+        identities.refusal_times.insert(AccountId(1), Instant::now() - REFUSAL_LIFETIME);
+        for (member, expected) in [(2, true), (1, false)] {
+            identities.record_refusal(AccountId(member));
+            assert_eq!(identities.check_unique(&membership, local).is_ok(), expected);
+        }
+    }
 
     #[test]
     fn refusals_from_outside_the_committee_do_not_stop_a_node() {
@@ -139,7 +159,7 @@ mod tests {
         let local = NodeId { member: AccountId(0), replica: 0 };
         let mut identities = Identities::default();
         for (member, expected) in [(5, true), (4, true), (3, true), (2, false)] {
-            identities.refusing_members.insert(AccountId(member));
+            identities.record_refusal(AccountId(member));
             assert_eq!(identities.check_unique(&membership, local).is_ok(), expected);
         }
     }
