@@ -306,3 +306,15 @@ fn restore_needs_the_settled_heads_of_light_accounts_and_continues_their_closing
     assert!(fixture.ledger.view().may_follow(&view));
     assert_eq!(fixture.get_account(FIRM).wallet, u128::from(LIGHT_DEPOSIT) - 9);
 }
+
+/// A known issue: the ledger writes and mirrors this encoding with every block.
+#[test]
+#[should_panic(expected = "an empty block writes every light account")]
+fn idle_light_accounts_add_nothing_to_the_writes_of_a_block() {
+    let [small_bytes, large_bytes] = [1, 100].map(|count| {
+        let mut fixture = Fixture::with_firms(count);
+        fixture.produce_block();
+        get_encoded_size(fixture.ledger.contract().state())
+    });
+    assert!(large_bytes < 2 * small_bytes, "an empty block writes every light account");
+}

@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use kupari_client::api::{AccountQuery, NewPayment};
+use kupari_client::api::{AccountQuery, EventData, NewPayment, Payment};
 use kupari_devnet::ByzantineLinks;
 use kupari_node::Setup;
 use kupari_node::transport::bind_listener;
@@ -240,4 +240,71 @@ async fn member_that_was_away_catches_up_and_settles_every_firm_alone() {
     wait_until("the firm has collected its funds", has_collected).await;
     report_phase(&cluster, "closed", start);
     assert_eq!(cluster.list_unexpected_exits().unwrap(), []);
+}
+
+/// Returns a cluster whose member [`BROKER`] has paid the light account `firm-0`, and that payment.
+async fn pay_one_firm() -> (Cluster, Payment) {
+    let cluster = Cluster::start(4).await;
+    open_accounts(&cluster, &load_network(&cluster), &[AccountId::FIRST_LIGHT]).await;
+    let is_listed = async || list_names(&cluster, "firm-0", 1).await.pop();
+    wait_until("the broker lists the account", is_listed).await;
+    pay_every_firm(&cluster, 1).await;
+    let client = cluster.create_client(BROKER);
+    let payment = wait_until("the broker has the saved payment", async || {
+        let payment = client.call(|node| node.get_payment("freight-0")).await;
+        payment.ok().filter(|it| it.status.is_saved())
+    })
+    .await;
+    (cluster, payment)
+}
+
+#[tokio::test]
+async fn receipt_of_a_payment_to_a_firm_verifies_offline() {
+    let (cluster, payment) = pay_one_firm().await;
+    let sequence = payment.sequence.unwrap().to_string();
+    let arguments = ["receipt", "export", "--payer", "member-1", "--sequence", &sequence];
+    let path = cluster.directory().join("receipt.json");
+    kupari_files::write_json(&path, &run_json_as_member(&cluster, BROKER, &arguments).await)
+        .unwrap();
+    cluster.kill_all().unwrap();
+    let [path, genesis] = [&*path, cluster.genesis_file()].map(|it| it.to_str().unwrap());
+    let output =
+        expect_success(run_kupari(["receipt", "verify", path, "--genesis", genesis]).await);
+    assert!(output.contains("member-1 paid firm-0 10.00 EUR"), "{output}");
+}
+
+/// A known issue: no member stores a copy of a receipt whose payee is a light account.
+#[tokio::test]
+#[should_panic(expected = "the id of a payment to a light account is lost")]
+async fn payer_of_a_firm_gets_its_id_back_after_a_loss_of_its_disks() {
+    let (cluster, payment) = pay_one_firm().await;
+    run_json_as_member(&cluster, BROKER, &["settle"]).await;
+    wait_for_settled_balance(&cluster, BROKER, DEPOSIT - FREIGHT).await;
+    let nodes = cluster.list_member_nodes(BROKER);
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart(&nodes).await.unwrap();
+    let client = cluster.create_node_client(nodes[0]);
+    let recovered = wait_until("the payment has returned or is reported as lost", async || {
+        if let Ok(payment) = client.get_payment("freight-0").await {
+            return Some(Some(payment));
+        }
+        let page = client.get_events(None, 1_000, Duration::ZERO).await.ok()?;
+        page.data.iter().any(|it| matches!(it.data, EventData::UnrecoveredRange(_))).then_some(None)
+    })
+    .await;
+    let recovered = recovered.expect("the id of a payment to a light account is lost");
+    assert_eq!(recovered.sequence, payment.sequence);
+}
+
+/// A known issue: the commands know only the members.
+#[tokio::test]
+#[should_panic(expected = "is not a member")]
+async fn owner_of_a_light_account_writes_a_redemption() {
+    let cluster = Cluster::start(1).await;
+    open_accounts(&cluster, &load_network(&cluster), &[AccountId::FIRST_LIGHT]).await;
+    let path = cluster.directory().join("payout.json");
+    let [path, genesis] = [&*path, cluster.genesis_file()].map(|it| it.to_str().unwrap());
+    let command = "member redeem --member firm-0 --amount 1 --id payout".split(' ');
+    let options = ["--genesis", genesis, "--ledger-url", cluster.ledger_url(), "--output", path];
+    expect_success(run_kupari(command.chain(options)).await);
 }
