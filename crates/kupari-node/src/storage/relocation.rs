@@ -2,14 +2,16 @@
 //! that the original has not run since.
 
 use std::path::Path;
+use std::{fs, io};
 
 use super::directory::LockedDirectory;
+use super::file::{DataFile, describe_error, sync_directory};
 use super::log::EndRecordFile;
 use super::verification::scan_log;
 use super::{Identity, StorageError};
 
 /// Declares that `data_directory`, whose node must be stopped, is a copy of that node's latest data.
-/// The next start then does not treat it as restored.
+/// The copy is then durable, and the next start does not treat it as restored.
 pub fn confirm_move(data_directory: &Path, identity: Identity) -> Result<(), StorageError> {
     let path = data_directory.to_owned();
     // Locking would create a missing directory.
@@ -17,10 +19,27 @@ pub fn confirm_move(data_directory: &Path, identity: Identity) -> Result<(), Sto
     let scan = scan_log(&path)?;
     scan.check_owner(identity, &path)?;
     scan.check_newest_state(&path)?;
+    // Neither `cp` nor `mv` syncs what it writes.
+    sync_recursively(&path)?;
     match scan.end_record {
         Some(_) if !scan.has_current_generation() => Err(StorageError::IncompleteCopy { path }),
         Some(record) => Ok(EndRecordFile::create(&path, record.end).map(drop)?),
         // An earlier format version, whose copies are not recognized.
         None => Ok(()),
     }
+}
+
+/// Makes every file and directory under `directory` durable.
+fn sync_recursively(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory).map_err(describe_error("list", directory))? {
+        let entry = entry.map_err(describe_error("list", directory))?;
+        let path = entry.path();
+        // The root of an ext4 volume has a `lost+found` that only root can read.
+        if entry.file_type()?.is_dir() && entry.file_name() != "lost+found" {
+            sync_recursively(&path)?;
+        } else if path.is_file() {
+            DataFile::open_read_only(&path)?.sync()?;
+        }
+    }
+    sync_directory(directory)
 }

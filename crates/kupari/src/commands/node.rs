@@ -1,7 +1,9 @@
 //! `kupari node`.
 
+use std::fs::File;
 use std::path::PathBuf;
 
+use kupari_files::sync_parent;
 use kupari_node::Setup;
 use kupari_node::storage::{Identity, confirm_move};
 
@@ -30,6 +32,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::ConfirmMove { config } => {
             let setup = Setup::load(&config)?;
             confirm_move(&setup.config.data_directory, Identity::from(&setup))?;
+            // After a power loss, the previous configuration would start the node on the original's path.
+            for path in [&config, &setup.config.data_directory] {
+                if let Err(error) =
+                    File::open(path).and_then(|it| it.sync_all()).and_then(|()| sync_parent(path))
+                {
+                    eprintln!("cannot sync {} or its parent: {error}; run sync", path.display());
+                }
+            }
             println!("confirmed the move to {}", setup.config.data_directory.display());
             Ok(())
         }
