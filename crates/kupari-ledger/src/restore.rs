@@ -61,13 +61,7 @@ pub struct RestoreSummary {
 pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Result<RestoreSummary> {
     let (membership, keys) = config.load_identity()?;
     let required_count = options.member_count;
-    let max_count = membership.registry.account_count();
-    if let Some(required_count) = required_count {
-        ensure!(
-            (1..=max_count).contains(&required_count),
-            "the member count is {required_count}, but must be 1 to {max_count}"
-        );
-    }
+    ensure!(required_count != Some(0), "the member count is 0, but must be at least 1");
     // The restored chain supersedes the mirror's, so it must include all that the mirror has.
     let cloned_config = config.clone();
     tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
@@ -82,7 +76,7 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     let router = http::create_restore_router(endpoint.access.clone(), collector.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},
-        () = wait_for_members(&restore.membership, &collector, required_count) => {}
+        result = wait_for_members(&restore.membership, &collector, required_count) => result?,
     }
     restore.commit_chain(&*collector.lock().await, options)
 }
@@ -105,12 +99,13 @@ pub(crate) async fn finish_legacy_restore(config: &Config) -> Result<()> {
 
 /// Waits until `required_count` members follow one chain, their cuts suffice to continue it, and every
 /// running node has had time to present a later block. The default is a quorum of that chain's committee.
+/// Fails if that committee has fewer members, once a quorum has shown that it is the latest one.
 async fn wait_for_members(
     membership: &Arc<Membership>,
     collector: &Mutex<Collector>,
     required_count: Option<usize>,
-) {
-    let mut deadline = None;
+) -> Result<()> {
+    let (mut deadline, mut committee_size) = (None, 0);
     while deadline.is_none_or(|deadline| Instant::now() < deadline) {
         sleep(RECONNECT_TIME / 5).await;
         let mut collector = collector.lock().await;
@@ -119,7 +114,9 @@ async fn wait_for_members(
         let membership = membership.with_roster(roster);
         let member_count =
             chain.map_or(0, |chain| membership.committee.count_members(&chain.followers));
-        let required_count = required_count.unwrap_or(membership.committee.quorum_size());
+        committee_size = membership.committee.member_count();
+        let required_count = (required_count.filter(|&count| count <= committee_size))
+            .unwrap_or(membership.committee.quorum_size());
         tracing::info!(member_count, required_count, "collecting the members' latest blocks");
         let heads = collector.check_heads().inspect_err(|&IncompleteCut(member)| {
             let member = membership.registry.get_name(member);
@@ -131,6 +128,12 @@ async fn wait_for_members(
         deadline = (member_count >= required_count && heads.is_ok())
             .then(|| deadline.unwrap_or_else(|| Instant::now() + RECONNECT_TIME));
     }
+    let required_count = required_count.unwrap_or(0);
+    ensure!(
+        required_count <= committee_size,
+        "the member count is {required_count}, but must be 1 to {committee_size}"
+    );
+    Ok(())
 }
 
 /// A locked data directory that is being restored.
