@@ -7,7 +7,7 @@
 **Cause.** The ledger and the peers accepted the key of every account in the registry, which never shrinks.
 
 **Fix.** `LedgerView::list_former_members` names the firms whose bond is returned or slashed, and whose key counts in no bonded epoch. A slashed firm never gets the roster's mark of a returned bond, so the roster alone does not suffice.
-The ledger shows such a firm only its own account, and nodes add it to their deny list. `kupari ledger accounts` prints that account, so the firm can still see what it may redeem.
+The ledger shows such a firm only its own account, and nodes add it to their deny list, which was [later replaced by a filter](former-member-cannot-recover-its-ids.md). `kupari ledger accounts` prints that account, so the firm can still see what it may redeem.
 
 The first version cut its nodes off at once, so they never got the statement of the bond's return. A period of access in the ledger's memory was not enough: a model that tested the fix lost that statement through a restart of the ledger, and with stopped nodes. So the ledger stores each firm's last block, and serves it for good.
 That model also found that the nodes served no records after a restart, because their recovery waited for a quorum. They now start as in a dissolved network.

@@ -3,7 +3,7 @@
 """Only the members, the issuer and the operator can read the ledger (docs/ledger.md, "Running it", and docs/limits.md).
 
 The members evict m4, and its bond returns. m0 then pays m1, and m4 runs `kupari ledger accounts`, which must show only m4.
-With --running, m4's node keeps running, and must get the statement of that return. It must then get no further block, and have no link.
+With --running, m4's node keeps running, and must get the statement of that return. It must then get no further block, and no message but its own receipts.
 """
 
 from support.founded_network import *
@@ -43,6 +43,14 @@ def reproduce_bug():
             return f"an evicted firm cannot read its own wallet: {result.stdout}"
 
 
+def list_received_counters(node):
+    """Returns the metrics of the bytes that `node` has received from other members, except for its own receipts."""
+    status, body = node.call_api("GET", "/metrics")
+    lines = body["text"].splitlines() if status == 200 else []
+    counters = {it for it in lines if "peer_received_bytes_total{" in it and 'type="receipt_page"' not in it}
+    return require_value(counters, "the node counts the bytes from other members")
+
+
 def check_running_node(network, node):
     def is_excluded():
         ledger_height, status = network.get_accounts()["height"], node.get_status()
@@ -51,6 +59,11 @@ def check_running_node(network, node):
 
     if not wait_until(is_excluded, 90):
         return f"the node of an evicted firm without a bond still gets blocks or batches: {node.get_status()}"
+    counters = list_received_counters(node)
+    for index in range(4):
+        network[index].require_payment("later", f"m{(index + 1) % 4}", 12_345)
+    if increased_counters := list_received_counters(node) - counters:
+        return f"the node of an evicted firm without a bond still gets messages: {sorted(increased_counters)}"
     statements = node.call_api("GET", "/v1/statements")[1]["data"]
     if all(statement["bond_minor"] != "0" for statement in statements):
         return f"no statement shows the return of the bond: {statements}"

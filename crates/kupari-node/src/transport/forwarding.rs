@@ -97,8 +97,8 @@ impl Transport {
         {
             let ciphertext = pair.cipher.encrypt_message(bytes.to_vec());
             let envelope = encode_envelope(FORWARD_TAG, to, &ciphertext);
-            let peers =
-                handshaker.membership.get().registry.accounts().filter(|&peer| self.has_link(peer));
+            let peers = (handshaker.membership.get().registry.accounts())
+                .filter(|&peer| self.has_link(peer) && !self.is_former_member(peer));
             for carrier in peers.sample(&mut rand::rng(), CARRIER_COUNT) {
                 self.send_message(Endpoint::Peer(carrier), TRAFFIC, envelope.clone());
             }

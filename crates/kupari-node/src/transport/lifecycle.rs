@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use kupari_protocol::scheduler::SendScheduler;
+use kupari_types::{AccountId, MemberSet};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::{debug, info};
@@ -146,15 +147,35 @@ impl Transport {
         self.add_accounts(membership.registry.account_count());
         self.connector.handshaker.membership.update(membership);
         for change in changes {
-            let (endpoint, error) =
-                (Endpoint::Peer(change.account), io::Error::other(Refusal::FrozenKey));
-            let links = self.endpoints.get(&endpoint).into_iter().flat_map(|state| &state.links);
-            for id in Vec::from_iter(links.map(|link| link.id)) {
-                self.close_link(endpoint, id, &error);
-            }
+            self.close_peer_links(change.account, &io::Error::other(Refusal::FrozenKey));
             self.forwarding.remove_pair(change.account);
         }
         self.restart_all_dialers();
+    }
+
+    /// Takes `former_members`, and closes the links for which [`Transport::is_restricted_peer`] changes.
+    pub fn set_former_members(&mut self, former_members: MemberSet) {
+        if former_members == self.former_members {
+            return;
+        }
+        let accounts = self.connector.handshaker.membership.get().registry.accounts();
+        let previous = Vec::from_iter(accounts.map(|peer| (peer, self.is_restricted_peer(peer))));
+        self.former_members = former_members;
+        let error = io::Error::other("the set of former members has changed");
+        for (peer, was_restricted) in previous {
+            if self.is_restricted_peer(peer) != was_restricted {
+                self.close_peer_links(peer, &error);
+            }
+        }
+        self.restart_all_dialers();
+    }
+
+    fn close_peer_links(&mut self, peer: AccountId, error: &io::Error) {
+        let endpoint = Endpoint::Peer(peer);
+        let links = self.endpoints.get(&endpoint).into_iter().flat_map(|state| &state.links);
+        for id in Vec::from_iter(links.map(|link| link.id)) {
+            self.close_link(endpoint, id, error);
+        }
     }
 
     /// Closes the links that are no longer admitted, and restarts all dialers.
@@ -202,9 +223,10 @@ impl Transport {
             Endpoint::Peer(member) => member,
             Endpoint::Sibling(_) => handshaker.local.member,
         };
-        let is_active = handshaker.lock_policy().is_active();
+        let is_dialed =
+            handshaker.lock_policy().is_active() && !self.former_members.contains(member);
         let is_target = |remote: NodeId| match endpoint {
-            Endpoint::Peer(_) => is_active && !state.has_link(remote),
+            Endpoint::Peer(_) => is_dialed && !state.has_link(remote),
             Endpoint::Sibling(replica) => remote.replica == replica,
         };
         let mut targets: Vec<_> =

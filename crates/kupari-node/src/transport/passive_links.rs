@@ -99,6 +99,7 @@ impl Transport {
             let addresses = self.addresses.get(remote.member.index());
             if !state.is_some_and(|state| state.has_link(remote))
                 && handshaker.admit_node(remote).is_ok()
+                && !self.former_members.contains(remote.member)
                 && let Some(address) = addresses.and_then(|it| it.get(usize::from(remote.replica)))
             {
                 let due_time = earlier_times.get(&remote).copied().unwrap_or_else(draw_due_time);

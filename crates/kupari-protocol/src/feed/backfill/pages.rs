@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kupari_types::{AccountId, Receipt};
+use kupari_types::{AccountId, Membership, Receipt};
 
 use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::history::query::read_receipts;
@@ -37,6 +37,7 @@ pub(super) fn trim_page(
 
 /// Answers `peer` from the committed history.
 pub(crate) fn create_receipt_page(
+    membership: &Membership,
     committed: &mut Committed<'_>,
     peer: AccountId,
     query: ReceiptQuery,
@@ -65,7 +66,11 @@ pub(crate) fn create_receipt_page(
         (_, Outgoing) => coverage.get_first_unaccounted_sequence(),
     };
     receipts.retain(|receipt| receipt.get_sequences().start < known_end);
-    let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
+    let mut next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
+    // A former member must not learn how many payments this member has made since its last one to `peer`.
+    if direction == Outgoing && state.ledger().list_former_members(membership).contains(peer) {
+        next_sequence = next_sequence.min(coverage.next_sequence);
+    }
     Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
 }
 

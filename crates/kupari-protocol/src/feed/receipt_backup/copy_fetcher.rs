@@ -71,9 +71,12 @@ impl CopyFetcher {
             }
         }
         let now_ms = step.now_ms();
+        // No peer counts as connected to a former member, although its links carry these queries.
+        let is_former =
+            step.state().ledger().list_former_members(&step.membership).contains(step.member);
         self.holders.retain(|&peer, holder| {
             let is_due = holder.next_query_ms <= now_ms
-                && step.peers.is_connected(peer)
+                && (is_former || step.peers.is_connected(peer))
                 && !queue.has_items_of(peer)
                 && !step.is_backlogged();
             let mut query = Vec::new();

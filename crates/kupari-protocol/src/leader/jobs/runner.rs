@@ -101,7 +101,7 @@ impl Leader {
                         for head in list_queried_heads(committed, peer, query)? {
                             step.send(peer, CatchUpMessage::AuditHead(head));
                         }
-                        create_receipt_page(committed, peer, query)
+                        create_receipt_page(&step.membership, committed, peer, query)
                     });
                     let page = catch_damage(result)?.ok();
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
