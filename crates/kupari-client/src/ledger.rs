@@ -4,6 +4,7 @@
 //! the request. An error response is not signed, and never means that a transaction had no effect.
 
 mod connection;
+mod redemption;
 mod tls;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use kupari_types::ledger::api::{
     Problem, SettlementQuery, TransactionStatus, TransferIdList, TransferIdQuery,
 };
 use kupari_types::ledger::{
-    AccountStatus, Block, FormatVersion, HeadCollector, HeightAnswer, LedgerSigned,
+    AccountStatus, Block, BlockId, FormatVersion, HeadCollector, HeightAnswer, LedgerSigned,
     LedgerStatement, LedgerTimestamp, LedgerUpdate, LedgerView, LightList, LightQuery, LightRecord,
     LightView, OwnerStatus, SettledHead, SettledHeadQuery, Settlement, SettlementList, SignedCut,
     SignedTransaction, StatusAnswer, TimeAnswer, TimestampQuery, Transaction, UpdateAnswer,
@@ -27,6 +28,7 @@ use kupari_types::{AccountId, Digest, Membership};
 use reqwest::{RequestBuilder, StatusCode};
 
 use self::connection::Connection;
+pub use self::redemption::RedemptionAttempts;
 
 /// How long the ledger holds a long poll before the client repeats it.
 const POLL_WAIT: Duration = Duration::from_secs(20);
@@ -197,6 +199,15 @@ impl LedgerClient {
     /// Returns the verified view of the latest block, unless the network replays an older one.
     pub async fn get_view(&self) -> Result<LedgerView, LedgerError> {
         self.wait_for_view(None).await
+    }
+
+    /// Returns the verified view of the last block that the ledger shows a former member. `time_ms` is its Unix time.
+    pub async fn get_last_view(&self, time_ms: u64) -> Result<LedgerView, LedgerError> {
+        let after = BlockId::default();
+        let query = UpdateQuery { after, has_view: false, head_indexes: None, time_ms, wait_ms: 0 };
+        let answer = self.fetch_update(&query, None).await?;
+        let view = answer.and_then(|it| it.view.expand(None)?.verify(&self.membership));
+        view.ok_or(LedgerError::InvalidSignature)
     }
 
     /// Returns the verified view of the latest block, once its height exceeds `after_height`.
@@ -495,6 +506,16 @@ impl LedgerClient {
         sender: Sender<'_>,
         transaction: &Transaction,
     ) -> Result<TransactionStatus, LedgerError> {
+        let (request, id) = self.create_transaction_request(sender, transaction);
+        self.fetch_status(request, &id).await
+    }
+
+    /// Returns the request that submits `transaction`, and the id of the signed transaction.
+    fn create_transaction_request(
+        &self,
+        sender: Sender<'_>,
+        transaction: &Transaction,
+    ) -> (RequestBuilder, Digest) {
         let (reference_height, transaction) =
             (self.height.load(Ordering::Relaxed), transaction.clone());
         let signed = match sender {
@@ -506,7 +527,7 @@ impl LedgerClient {
             }
         };
         let request = self.connection.create_post_request("transactions", encode(&signed));
-        self.fetch_status(request, &signed.compute_id(&self.membership)).await
+        (request, signed.compute_id(&self.membership))
     }
 
     async fn fetch_status(

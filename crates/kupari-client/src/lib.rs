@@ -13,7 +13,7 @@ pub mod spreadsheet;
 pub mod time;
 
 pub use http::{TrustRoots, create_http_client, is_remote_plaintext_url};
-pub use ledger::{LedgerClient, LedgerError, Sender};
+pub use ledger::{LedgerClient, LedgerError, RedemptionAttempts, Sender};
 pub use member::{EarlierAttempts, MemberClient};
 pub use node::{EncodedEventPage, NodeClient, NodeError, StatementDownload};
 pub use resolver::resolve_address;

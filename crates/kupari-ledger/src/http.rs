@@ -450,11 +450,20 @@ fn admit_transaction(
     }
     // Anyone else could use a slow upload to replay the transaction after its outcome is forgotten.
     let own_upload = uploader.filter(|&(member, _)| signed.sender() == Some(member));
+    let is_redemption = matches!(signed.transaction, Transaction::Redeem(_));
     let transaction = AuthenticatedTransaction::new(&shared.membership.get(), signed)?;
     let requested_id = transaction.get_id();
     let start_height = own_upload.map_or(u64::MAX, |(_, height)| height);
-    let status = shared.lock_mempool().admit_upload(transaction, start_height)?;
-    Ok(create_signed_response(shared, StatusAnswer { requested_id, status }))
+    let mut mempool = shared.lock_mempool();
+    let is_known = mempool.get_status(&requested_id).is_some();
+    let status = mempool.admit_upload(transaction, start_height)?;
+    drop(mempool);
+    let mut response = create_signed_response(shared, StatusAnswer { requested_id, status });
+    // Two commands that redeem one request within a block interval sign the same transaction.
+    if is_known && is_redemption {
+        *response.status_mut() = StatusCode::ALREADY_REPORTED;
+    }
+    Ok(response)
 }
 
 async fn get_transaction(

@@ -133,7 +133,9 @@ pub(super) async fn join_network(args: JoinArgs) -> Result<()> {
         "wrote {}, but the key in {key_file} is frozen; repeat this with the key of kupari member rotate-keys",
         path.display()
     );
-    if let Some(published) = session.get_view().await?.governance.addresses.get(&account) {
+    if let Some(published) =
+        session.get_last_visible_view().await?.governance.addresses.get(&account)
+    {
         kupari_files::add_addresses(&args.address_book, &record.name, &published.addresses)?;
     }
     println!(
