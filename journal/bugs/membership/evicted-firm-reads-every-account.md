@@ -14,6 +14,6 @@ That model also found that the nodes served no records after a restart, because 
 
 A redacted view was rejected: the ledger would sign a state that it never had, and the firm could relay it.
 
-**Cost.** A former member's nodes stop following the ledger, so they get no receipt of a later payment, and cannot prove a settlement any more. They also return no ids to a counterparty that has lost its disks. The manual already let them stop a closing window earlier.
+**Cost.** A former member's nodes stop following the ledger, so they get no receipt of a later payment, and cannot prove a settlement any more.
 
 **Tests.** `membership/evicted_firm_reads_every_account`, also with `--running`. Both failed without the fix. `departed_firm_is_a_former_member_*` covers a slashed firm. `former_pair_cannot_read_its_records` and `ledger_restart_hides_last_statement` failed with the first version.

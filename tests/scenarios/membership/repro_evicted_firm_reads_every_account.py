@@ -47,7 +47,7 @@ def list_received_counters(node):
     """Returns the metrics of the bytes that `node` has received from other members, except for its own receipts."""
     status, body = node.call_api("GET", "/metrics")
     lines = body["text"].splitlines() if status == 200 else []
-    counters = {it for it in lines if "peer_received_bytes_total{" in it and 'type="receipt_page"' not in it}
+    counters = {it for it in lines if "peer_received_bytes_total{" in it and not re.search("receipt_(page|query)", it)}
     return require_value(counters, "the node counts the bytes from other members")
 
 

@@ -1,17 +1,18 @@
 # fixed:
 # fixed: --withdrawal
 # fixed: --evicted
+# fixed: --former-payer
 """A saved payment loses its id "only if its payee's copy and the three others are gone too" (docs/fault-model.md, 4).
 
 A firm takes a backup, pays, leaves and gets its bond back. It then loses its disk and restores the backup. Its payee and
 all of its successors run with intact disks. With --control, its bond is still locked at the restore.
 With --withdrawal, the payment is a withdrawal, of which only the other members' copies have the id.
 With --evicted, the firm loses no disk: it is down while it is paid and evicted, and returns after its bond has.
+With --former-payer, the payee stays a member: it is down while its payer leaves, and that payer's nodes keep running.
 """
 
 from support.founded_network import *
 
-IS_EVICTED = "--evicted" in sys.argv
 PAYEE = "ledger" if "--withdrawal" in sys.argv else "m1"
 
 
@@ -31,6 +32,19 @@ def check_evicted_firm(network, firm):
     if not wait_until(lambda: "invoice-7" in firm.list_received_ids(), 80, 1):
         ranges = require_value(firm.list_events("payment.missing_range"), "the feed reports the payment as a sum")
         return f"the payer runs, but the evicted payee never gets the id invoice-7, only {ranges}"
+
+
+def check_former_payer(network, firm):
+    payee = network[3]
+    payee.kill()
+    firm.require_payment("invoice-7", payee.name, 700)
+    firm.require_owner_command("leave", "--yes")
+    wait_for_departure(network, firm)
+    payee.start()
+    if not wait_until(lambda: "invoice-7" in payee.list_received_ids(), 80, 1):
+        ranges = require_value(payee.list_events("payment.missing_range"), "the feed reports the payment as a sum")
+        require_value(firm.nodes[0].get_payment("invoice-7")[0] == 200, "the payer runs and has the id")
+        return f"the former payer runs, but its payee never gets the id invoice-7, only {ranges}"
 
 
 def check_restored_firm(network, firm):
@@ -60,7 +74,9 @@ def reproduce_bug():
     with Network((1,) * 5, closing_window="600s" if IS_CONTROL else "12s") as network:
         firm = network[4]
         firm.require_payment("earlier", "m0", 5)
-        return (check_evicted_firm if IS_EVICTED else check_restored_firm)(network, firm)
+        if "--evicted" in sys.argv:
+            return check_evicted_firm(network, firm)
+        return (check_former_payer if "--former-payer" in sys.argv else check_restored_firm)(network, firm)
 
 
 run_reproduction(reproduce_bug)

@@ -90,6 +90,11 @@ pub(super) fn verify_history(data_directory: &Path, end: HistoryPosition) -> io:
     file.verify_frames(HistoryPosition::default(), end, u64::MAX).map(drop)
 }
 
+/// Fails unless the history in `data_directory` reaches `end`. It reads only that position.
+pub(super) fn check_history_end(data_directory: &Path, end: HistoryPosition) -> io::Result<()> {
+    HistoryFile::open_read_only(&data_directory.join(HISTORY_FILE), end)?.check_end(end)
+}
+
 /// Frees the archived bytes of the history in `data_directory`, which a copy may have filled in.
 pub(super) fn release_archived_bytes(data_directory: &Path) -> io::Result<()> {
     if is_existing_path(&data_directory.join(CATALOG_FILE))? {

@@ -4,11 +4,14 @@
 use std::path::Path;
 use std::{fs, io};
 
+use kupari_protocol::MemberState;
+
 use super::directory::LockedDirectory;
 use super::file::{DataFile, describe_error, sync_directory};
+use super::history::check_history_end;
 use super::log::EndRecordFile;
 use super::verification::scan_log;
-use super::{Identity, StorageError};
+use super::{Identity, StorageError, get_history_position};
 
 /// Declares that `data_directory`, whose node must be stopped, is a copy of that node's latest data.
 /// The copy is then durable, and the next start does not treat it as restored.
@@ -19,6 +22,11 @@ pub fn confirm_move(data_directory: &Path, identity: Identity) -> Result<(), Sto
     let scan = scan_log(&path)?;
     scan.check_owner(identity, &path)?;
     scan.check_newest_state(&path)?;
+    if let Some(stored) = scan.generations.iter().find_map(|generation| generation.stored.as_ref())
+        && stored.snapshot.as_ref().is_some_and(|it| !MemberState::is_history_partial(it))
+    {
+        check_history_end(&path, get_history_position(stored)?)?;
+    }
     // Neither `cp` nor `mv` syncs what it writes.
     sync_recursively(&path)?;
     match scan.end_record {

@@ -113,6 +113,15 @@ fn rename_and_new_permissions_are_no_copy() {
 }
 
 #[test]
+fn move_of_a_copy_with_a_truncated_history_is_not_confirmed() {
+    let (files, _) = create_files();
+    confirm_move(TestDisk::from_copied_files(&files).get_path(), IDENTITY).unwrap();
+    let truncated = TestDisk::from_copied_files(&damage_file(&files, "history", Vec::clear));
+    let message = confirm_move(truncated.get_path(), IDENTITY).unwrap_err().to_string();
+    assert!(message.contains("history"), "{message}");
+}
+
+#[test]
 fn confirmed_move_applies_to_one_complete_copy() {
     let disk = TestDisk::new();
     let (node, mut live_copy) = commit_after_copy(&disk);

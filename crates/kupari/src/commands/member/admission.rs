@@ -174,7 +174,9 @@ pub(super) async fn publish_addresses(
     let height = session.execute_transaction(&Transaction::SetAddresses(record.clone())).await?;
     if found != expected {
         let path = &setup.config.address_book_file;
-        kupari_files::add_addresses(path, &setup.config.member, &record.addresses)?;
+        kupari_files::add_addresses(path, &setup.config.member, &record.addresses).with_context(|| {
+            format!("block {height} has published the addresses, but {} lacks them; make it writable and repeat this command", path.display())
+        })?;
         eprintln!("copy {} to all {found} nodes, and restart them", path.display());
     }
     match ledger.json {
