@@ -59,6 +59,9 @@ def check_running_node(network, node):
 
     if not wait_until(is_excluded, 90):
         return f"the node of an evicted firm without a bond still gets blocks or batches: {node.get_status()}"
+    excluded_height = network.get_accounts()["height"]
+    get_height = lambda index: network[index].nodes[0].get_status().get("node", {}).get("ledger_height", 0)
+    require_value(wait_until(lambda: min(map(get_height, range(4))) > excluded_height, 30), "every member follows")
     counters = list_received_counters(node)
     for index in range(4):
         network[index].require_payment("later", f"m{(index + 1) % 4}", 12_345)
