@@ -10,6 +10,8 @@ The payer's own quota of 2 GiB is unchanged. If it makes all payments at the pea
 A busy payer's copies now go beyond its successors without any fault. So a payer that has lost its disks waits while three of any eight consecutive members are silent, and not only three successors.
 
 A quota that grows with the payer's certified payments was rejected. A dishonest member pays an accomplice that stays offline, and looks like an honest one.
+Refusing only the copies of a payer without payments would pass `member_without_payments_stores_no_copies_at_others`, but one payment of one cent defeats it, and a sole writer's queued payments have no batch at all.
+A holder cannot tell such copies from real ones, so it can only bound them.
 
 **Cost.** A recovery that would give up an id waits more often, until those members return or an operator reconciles. Small networks gain little: the share is 2 GiB with ten members. Deleting copies needs a store outside the history, which was not built.
 

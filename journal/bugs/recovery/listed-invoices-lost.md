@@ -10,6 +10,6 @@
 
 **What was rejected.** A warning for every invoice of a payee with a recovered long memo stops every later run. Restoring whole payments from segments would make the recovery of a busy payer wait for its whole copy.
 
-**Cost.** A silent successor delays the return of ids by up to 15 s. A recovery keeps 32 MiB of lists per holder, and drops further ones. Before format version 9, and for a batch whose segment had not left, the list is still lost.
+**Cost.** A silent successor delays the return of ids by up to 15 s. A recovery keeps 32 MiB of lists per holder, and drops further ones. Before format version 9 the list is still lost. A batch whose segment had not left [was covered later](invoice-list-lost-before-its-segment.md).
 
 **Test.** `known/pain_invoice_list_paid_twice --overflow --lost-disk`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{HistoryBody, HistoryEntry};
+use super::{HistoryBody, HistoryEntry, SentBatch};
 
 /// The metadata key of the invoices that a payment's texts lack. Duplicate checks need its value, so it has a copy.
 pub const INVOICE_LIST_KEY: &str = "listed_invoices";
@@ -47,16 +47,20 @@ impl HistoryEntry {
     /// Iterates over the own payments of the entry that have an invoice list, as their sequence numbers with that list.
     pub(crate) fn iter_invoice_lists(&self) -> Box<dyn Iterator<Item = (u64, &String)> + '_> {
         match &self.body {
-            HistoryBody::Sent(batch) => {
-                let payments = batch.get_sequences().zip(&batch.payments);
-                Box::new(payments.filter_map(|(sequence, payment)| {
-                    Some((sequence, payment.request.options.metadata.get(INVOICE_LIST_KEY)?))
-                }))
-            }
+            HistoryBody::Sent(batch) => Box::new(batch.iter_invoice_lists()),
             HistoryBody::RecoveredWithFields(_, fields) => Box::new(
                 fields.iter().filter_map(|it| Some((it.sequence, it.invoice_list.as_ref()?))),
             ),
             _ => Box::new(std::iter::empty()),
         }
+    }
+}
+
+impl SentBatch {
+    /// Iterates over the payments that have an invoice list, as their sequence numbers with that list.
+    pub(crate) fn iter_invoice_lists(&self) -> impl Iterator<Item = (u64, &String)> {
+        self.get_sequences().zip(&self.payments).filter_map(|(sequence, payment)| {
+            Some((sequence, payment.request.options.metadata.get(INVOICE_LIST_KEY)?))
+        })
     }
 }

@@ -27,6 +27,8 @@ const CAPACITY_FACTOR: u64 = 3;
 const ANSWER_BYTES: usize = 1 << 20;
 /// The number of successors that store all saved batches of a payer.
 const SEGMENT_HOLDER_COUNT: usize = 3;
+/// A segment costs at least this fraction of a quota, which bounds their number. A payer sends 86,400 small ones a day.
+const MAX_DAILY_SEGMENT_COUNT: u64 = 1 << 18;
 /// Exceeds the interval between bundles, so that a segment needs no sync of its own under load.
 const SEGMENT_SYNC_DELAY_MS: u64 = 1_000;
 /// In copies. Each costs a history entry and an index key, however small it is.
@@ -70,13 +72,13 @@ impl CopyStore {
         pacemaker: &Pacemaker,
         payer: AccountId,
         nonce: u64,
-        copies: Vec<ReceiptCopy>,
+        mut copies: Vec<ReceiptCopy>,
     ) {
         let (quotas, now_ms) =
             (&step.state().receipt_copies().payer_quotas, step.get_timestamp_ms());
         let mut quota = quotas.get(&payer).copied().unwrap_or_default();
         let is_valid = |it: &ReceiptCopy| {
-            it.payee == QUEUE_PAYEE
+            [QUEUE_PAYEE, INVOICE_LIST_PAYEE].contains(&it.payee)
                 || it.payee != payer && step.membership.registry.is_payee(it.payee)
         };
         if !step.is_version_9_active()
@@ -90,6 +92,9 @@ impl CopyStore {
         {
             return step.send(payer, FeedMessage::ReceiptCopiesRefusal(nonce));
         }
+        // A segment has these lists, and a later entry under the same index key would hide its other ones.
+        let segment_end = step.state().receipt_copies().segment_ends.get(&payer).map(|it| it.0);
+        copies.retain(|it| it.payee != INVOICE_LIST_PAYEE || Some(it.next_sequence) > segment_end);
         let member_count = step.membership.committee.member_count();
         let quota_bytes = compute_holder_quota(
             step.tuning.receipt_quota_bytes,
@@ -139,7 +144,9 @@ impl CopyStore {
                 next_sequence,
                 ciphertext,
             }));
-            quota.charge_bytes(now_ms, count_quota_bytes(&copies), step.tuning.receipt_quota_bytes);
+            let quota_bytes = step.tuning.receipt_quota_bytes;
+            let min_bytes = (quota_bytes / MAX_DAILY_SEGMENT_COUNT) as usize;
+            quota.charge_bytes(now_ms, count_quota_bytes(&copies).max(min_bytes), quota_bytes);
             let record = FeedRecord::AppendSegment { payer, copies, quota };
             let is_sync_due = pacemaker.get_shared_sync_delay_ms(step.now_ms()) > 0;
             let delay_ms = if is_sync_due { SEGMENT_SYNC_DELAY_MS } else { 0 };
@@ -186,10 +193,8 @@ pub(crate) fn create_copy_pages(
         {
             continue;
         }
-        let has_copies = match is_segment_part {
-            true => stored.segment_ends.contains_key(&payer),
-            false => stored.payer_quotas.contains_key(&payer),
-        };
+        let has_copies = is_segment_part && stored.segment_ends.contains_key(&payer)
+            || payee != payer && stored.payer_quotas.contains_key(&payer);
         let limits = [page_bytes, (page_bytes / MIN_COPY_BYTES).clamp(1, MAX_COPY_COUNT)];
         let copies = match has_copies {
             true => read_copies(committed.history, [payer, payee], from_sequence, limits)?,
@@ -207,9 +212,12 @@ pub(crate) fn create_copy_pages(
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, MAX_SKIPPED_SEQUENCES};
 
     use super::*;
     use crate::Tuning;
+    use crate::chain::Chain;
+    use crate::chain::apply::apply_certified;
 
     #[test]
     fn flood_of_empty_copies_is_stored_at_a_fixed_rate_and_displaces_no_other_payer() {
@@ -227,6 +235,35 @@ mod tests {
         let count_stored = |payer| store.pending_acks.iter().filter(|it| it.1 == payer).count();
         assert_eq!(count_stored(honest_payer), 100);
         assert!(count_stored(flooder) <= 12, "{}", count_stored(flooder));
+    }
+
+    #[test]
+    fn flood_of_empty_segments_is_limited_in_rate_and_in_number() {
+        let (network, payer) = (TestNetwork::new(4, 0), AccountId(3));
+        let (mut step, mut cut) =
+            (Step::from_test_network(&network), Cut::new(&network.membership));
+        step.activate_version_9();
+        network.pay(&mut cut, payer, &[]);
+        let skip =
+            network.sign_batch(cut.create_skip_header(payer, MAX_SKIPPED_SEQUENCES, [1; 16]));
+        cut.apply_batch(&skip, network.certify(&skip, &[payer]));
+        let (chain, entries) = (&mut Chain::from_test_step(&step), cut.get_entry(payer));
+        _ = apply_certified(&mut step, chain, Vec::from_iter(entries), Vec::new()).unwrap();
+        let (mut store, pacemaker) = (CopyStore::new(&step), Pacemaker::new(&step.tuning, 4));
+        let get_copy = |step: &Step| {
+            step.state().receipt_copies().segment_ends.get(&payer).copied().unwrap_or_default()
+        };
+        for _ in 0..100_000 {
+            let (first_sequence, ciphertext) = (get_copy(&step).0, "".into());
+            let next_sequence = first_sequence + 1;
+            let segment =
+                EncryptedSegment { first_sequence, next_sequence, ciphertext, invoice_lists: None };
+            store.append_segment(&mut step, &pacemaker, payer, Some(segment));
+        }
+        let (stored_count, quota) = get_copy(&step);
+        assert!((1_400..3_000).contains(&stored_count), "{stored_count} segments at once");
+        let free_percentage = 100 - stored_count * 100 / MAX_DAILY_SEGMENT_COUNT;
+        assert!(!quota.has_share(step.get_timestamp_ms(), free_percentage));
     }
 
     #[test]

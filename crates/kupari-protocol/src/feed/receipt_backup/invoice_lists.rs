@@ -2,6 +2,7 @@
 //!
 //! A segment carries its lists in a ciphertext of their own, which the holder stores under [`INVOICE_LIST_PAYEE`]. Few
 //! payments have one. So a recovery reads all lists first, and then adds each to its receipt, whoever supplies that.
+//! The payee's copy has no list, so the payer also stores a batch's lists like copies of receipts, before it saves the batch.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,7 @@ const MAX_HOLDER_BYTES: usize = 32 << 20;
 /// What a list costs beyond its text.
 const LIST_OVERHEAD_BYTES: usize = 64;
 
-/// The lists of one segment, each with the sequence number of its payment.
+/// The lists of consecutive payments, each with the sequence number of its payment.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct InvoiceLists(pub Vec<(u64, String)>);
 
@@ -45,7 +46,8 @@ impl RecoveredInvoiceLists {
             copies.iter().filter_map(|it| decrypt_item(step, &it.ciphertext))
         {
             for (sequence, list) in lists {
-                *byte_count += list.len() + LIST_OVERHEAD_BYTES;
+                let is_known = self.lists.get(&sequence) == Some(&list);
+                *byte_count += LIST_OVERHEAD_BYTES + if is_known { 0 } else { list.len() };
                 if *byte_count > MAX_HOLDER_BYTES {
                     return false;
                 } else if is_authentic || !self.lists.contains_key(&sequence) {

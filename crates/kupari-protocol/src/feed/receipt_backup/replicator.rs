@@ -5,6 +5,7 @@
 //! A certified batch stays out of the history, and so pending for clients, until this role saves it. That takes, for
 //! each row, the payee's acknowledgement of its committed receipt. If the payee has no link or is late, the payer stores
 //! the receipt, encrypted, at other members. Either copy has the certificate, so a payer without disks needs nothing else.
+//! An invoice list is in no receipt, so other members store that in any case, while half of the quota is free.
 //!
 //! Later batches, payees and incoming payments wait for none of this. A silent payee or holder delays the reports by
 //! one timeout. A payee is not paid while its receipts would exceed the quota for copies, so none is ever dropped.
@@ -18,6 +19,7 @@ use kupari_types::{AccountId, Receipt};
 
 use super::cipher::encrypt_item;
 use super::copy_store::count_quota_bytes;
+use super::invoice_lists::{INVOICE_LIST_PAYEE, InvoiceLists};
 use super::transfers::Transfers;
 use super::{BackupBody, BackupItem, get_copy_count};
 use crate::chain::pacemaker::Pacemaker;
@@ -34,12 +36,17 @@ const MAX_TIMEOUT_MS: u64 = 2_000;
 const QUOTA_INTERVAL_MS: u64 = 1_000;
 /// The blocked payees are paid again once this percentage of the quota is free.
 const UNBLOCKING_PERCENTAGE: u64 = 1;
+/// An invoice list waits for its segment unless this percentage of the quota is free. Receipts need the rest.
+const LIST_PERCENTAGE: u64 = 50;
+const MAX_LISTS_PER_COPY: usize = 64;
 
 /// A certified batch that waits for a payee.
 struct WaitingBatch {
     batch: Arc<SentBatch>,
     /// The rows that their payees have not acknowledged, and of which no copy is under way.
     rows: Vec<(AccountId, Range<u64>)>,
+    /// The invoice lists of which no copy is under way, each with the sequence number of its payment.
+    invoice_lists: VecDeque<(u64, String)>,
     certified_ms: u64,
 }
 
@@ -165,7 +172,9 @@ impl ReceiptReplicator {
         for batch in certified.range(start..).map(|it| it.batch.clone()) {
             let rows = batch.iter_rows().filter(|(payee, _)| !payee.is_light()).collect();
             (self.next_sequence, self.next_scan_ms) = (batch.get_sequences().end, 0);
-            self.batches.push_back(WaitingBatch { batch, rows, certified_ms: step.now_ms() });
+            let lists = batch.iter_invoice_lists().map(|(sequence, list)| (sequence, list.clone()));
+            let (invoice_lists, certified_ms) = (lists.collect(), step.now_ms());
+            self.batches.push_back(WaitingBatch { batch, rows, invoice_lists, certified_ms });
         }
     }
 
@@ -209,9 +218,26 @@ impl ReceiptReplicator {
             if !late_payees.is_empty() {
                 self.copy_receipts(step, &waiting.batch, late_payees);
             }
-            !waiting.rows.is_empty()
+            self.copy_invoice_lists(step, waiting);
+            !waiting.rows.is_empty() || !waiting.invoice_lists.is_empty()
         });
         self.batches = batches;
+    }
+
+    fn copy_invoice_lists(&mut self, step: &mut Step, waiting: &mut WaitingBatch) {
+        let (lists, unix_ms) = (&mut waiting.invoice_lists, step.get_timestamp_ms());
+        while !lists.is_empty() && self.transfers.has_room() {
+            if !self.quota.has_share(unix_ms, LIST_PERCENTAGE) {
+                return lists.clear();
+            }
+            let part = InvoiceLists(lists.drain(..lists.len().min(MAX_LISTS_PER_COPY)).collect());
+            let next_sequence = part.0.last().map_or(0, |(sequence, _)| sequence + 1);
+            let ciphertext = encrypt_item(step, &part);
+            let copies = vec![ReceiptCopy { payee: INVOICE_LIST_PAYEE, next_sequence, ciphertext }];
+            let quota_bytes = step.tuning.receipt_quota_bytes;
+            self.quota.charge_bytes(unix_ms, count_quota_bytes(&copies), quota_bytes);
+            self.transfers.push_copies(step, waiting.batch.get_sequences().start, copies);
+        }
     }
 
     fn copy_receipts(&mut self, step: &mut Step, batch: &SentBatch, mut payees: Vec<AccountId>) {

@@ -1,7 +1,10 @@
 //! A payer that loses its disks gets its ids back although their payees and first holders no longer have them.
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::history::{HistoryStore, IdState};
+use kupari_protocol::api::PaymentOptions;
+use kupari_protocol::history::{
+    HistoryBody, HistoryPosition, HistoryStore, INVOICE_LIST_KEY, IdState,
+};
 use kupari_protocol::message::FeedMessage;
 use kupari_types::AccountId;
 use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, OwnerAction};
@@ -168,4 +171,49 @@ fn ids_after_a_lost_one_return_from_segments() -> Outcome {
         assert_eq!(history.find_id_state(&payment.request.remittance.id).unwrap(), IdState::Used);
     }
     Ok(())
+}
+
+#[test]
+fn invoice_list_survives_a_disk_loss_before_a_successor_has_its_segment() -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Feed(FeedMessage::AppendSegment(_)))
+    });
+    // More than one copy of lists.
+    let client = &mut simulation.groups[PAYER.index()].client;
+    let indexes = Vec::from_iter((0..100).map(|_| client.add_payment(PAYEE, 0)));
+    for &index in &indexes {
+        let mut options = PaymentOptions::default();
+        options.metadata.insert(INVOICE_LIST_KEY.to_owned(), format!("invoice {index}"));
+        client.payments[index].request.options = options.into();
+    }
+    simulation.submit_payments(PAYER.index(), &indexes);
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.wipe_payer_and_recover_ids()?;
+    let host = simulation.get_hosts(PAYER)[0];
+    let history = simulation.hosts[host].process.as_mut().unwrap().node.history_mut();
+    let (mut position, mut lists) = (HistoryPosition::default(), Vec::new());
+    while position < history.get_end() {
+        let (entry, next_position) = history.read(position).unwrap();
+        if let HistoryBody::RecoveredWithFields(_, fields) = &entry.body {
+            lists.extend(fields.iter().filter_map(|it| it.invoice_list.clone()));
+        }
+        position = next_position;
+    }
+    assert_eq!(lists, Vec::from_iter(indexes.iter().map(|index| format!("invoice {index}"))));
+    Ok(())
+}
+
+#[test]
+fn ids_of_an_offline_payee_survive_the_disk_loss_of_every_holder_of_their_copies() -> Outcome {
+    let mut simulation = start_with_payments(10)?;
+    simulation.crash_member(PAYEE);
+    simulation.run_for(5_000)?;
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.pay_and_wait(PAYER, simulation.membership.config.ledger_payee())?;
+    for holder in SUCCESSORS {
+        simulation.restore_member(holder, DiskImage::default())?;
+        simulation.run_for(20_000)?;
+    }
+    simulation.wipe_payer_and_recover_ids()
 }
