@@ -15,4 +15,11 @@ The manual said the same of every pair, and the first fix refused for a pair too
 Loading a new key into running nodes would keep them voters, but a stolen key calls for a restart anyway. Restarting one node at a time would need links between a new key and the frozen one, through which the thief could refill the new node.
 For a pair, a marker that a voter writes when it sees the freeze was considered. The freeze erases the register, so that voter cannot know that its sibling has not taken over just before.
 
+**Why no election rule is safe.** After the restart, two runs look the same to nodes 0 and 1. In one, their disks are current. In the other, nodes 1 and 2 had committed a queued payment while node 0 lagged, and the volume of node 1 was reverted before its restart.
+Neither the freeze nor the ledger tells them apart, because accepting a payment involves neither, and an exclusion in the logs may have ended in the reverted part. Continuing would lose an accepted payment that node 2 still has.
+For a pair, the other run is one in which the absent node took over just before the freeze, which erased the only record of that.
+
+So a fix needs knowledge that outlives the process and cannot be reverted with the disk: a key that is loaded without a restart, or a voter's state in the machine's memory. Both are new mechanisms in the election, and the second fails on a rebuilt machine, which a stolen key calls for.
+Declaring the node lost is the operator's statement that the first run is the true one. It takes one line in the configuration, and two intact nodes then report no rollback.
+
 **Tests.** The scenario `user/new_key_stops_trio_with_one_node_down` failed before, and `--pair` did not. It now requires a payment after a refusal too, and no longer accepts a warning. `--frozen` is an expected failure for both.

@@ -6,9 +6,11 @@ use kupari_protocol::history::{
     HistoryBody, HistoryPosition, HistoryStore, INVOICE_LIST_KEY, IdState,
 };
 use kupari_protocol::message::FeedMessage;
-use kupari_types::AccountId;
 use kupari_types::ledger::{ACTIVATION_BLOCK_COUNT, OwnerAction};
+use kupari_types::{AccountId, NodeKeys};
 
+use super::keys::get_owner_keys;
+use crate::crypto::{RecordingSigner, create_key_record};
 use crate::disk::DiskImage;
 use crate::report::Outcome;
 use crate::scenarios::receipt_copies::{PAYER, create_single_node_config};
@@ -143,6 +145,16 @@ fn id_of_a_withdrawal_survives_a_disk_loss_in_version_8() {
 
 #[test]
 fn ids_after_a_lost_one_return_from_segments() -> Outcome {
+    recover_ids_after_a_lost_one(false)
+}
+
+#[test]
+#[should_panic(expected = "an id after the lost one has not returned")]
+fn ids_after_a_lost_one_return_from_segments_under_a_replaced_key() {
+    recover_ids_after_a_lost_one(true).unwrap();
+}
+
+fn recover_ids_after_a_lost_one(replaces_key: bool) -> Outcome {
     let mut simulation = start_with_payments(7)?;
     simulation.run_for(1_000)?;
     simulation.set_filter(|_, _, message| {
@@ -162,15 +174,56 @@ fn ids_after_a_lost_one_return_from_segments() -> Outcome {
         simulation.pay_and_wait(PAYER, PAYEE)?;
     }
     simulation.run_for(10_000)?;
+    if replaces_key {
+        simulation.rotate_keys(PAYER, 60_000)?;
+    }
     simulation.crash_member(PAYEE);
     simulation.restore_member(PAYER, DiskImage::default())?;
     simulation.run_for(20_000)?;
     let host = simulation.get_hosts(PAYER)[0];
     let history = simulation.hosts[host].process.as_mut().unwrap().node.history_mut();
     for payment in simulation.groups[PAYER.index()].client.payments.iter().rev().take(3) {
-        assert_eq!(history.find_id_state(&payment.request.remittance.id).unwrap(), IdState::Used);
+        let id_state = history.find_id_state(&payment.request.remittance.id).unwrap();
+        assert_eq!(id_state, IdState::Used, "an id after the lost one has not returned");
     }
     Ok(())
+}
+
+/// The payer replaces its key with intact disks, and loses them a minute later, while the payee is down.
+fn recover_ids_from_before_a_new_key(is_key_lost: bool) -> Outcome {
+    let mut simulation = start_with_payments(7)?;
+    simulation.run_for(1_000)?;
+    if is_key_lost {
+        let (record, keys) = (create_key_record(PAYER, 1), RecordingSigner::from_version(PAYER, 1));
+        let action = OwnerAction::ChangeNodeKey {
+            owner_key: Some(get_owner_keys(PAYER).get_public_key()),
+            node_keys: Some(Box::new(NodeKeys::new(&record, keys.as_ref(), Vec::new()))),
+        };
+        simulation.submit_as_owner(PAYER, action)?;
+        simulation
+            .repeat_until("a key change", |it| it.membership.registry.has_lost_secrets(PAYER))?;
+        simulation.crash_member(PAYER);
+        let host = simulation.get_hosts(PAYER)[0];
+        simulation.hosts[host].key_version = 1;
+        simulation.start_member(PAYER)?;
+    } else {
+        simulation.rotate_keys(PAYER, 0)?;
+    }
+    simulation.pay_and_wait(PAYER, AccountId(5))?;
+    simulation.run_for(60_000)?;
+    simulation.crash_member(PAYEE);
+    simulation.wipe_payer_and_recover_ids()
+}
+
+#[test]
+fn ids_from_before_a_replaced_key_return_from_segments() -> Outcome {
+    recover_ids_from_before_a_new_key(false)
+}
+
+#[test]
+#[should_panic(expected = "timeout while waiting for the payer's ids")]
+fn ids_from_before_a_lost_key_return_from_segments() {
+    recover_ids_from_before_a_new_key(true).unwrap();
 }
 
 #[test]
