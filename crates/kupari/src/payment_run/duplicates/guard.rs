@@ -8,8 +8,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use kupari_client::api::{DuplicateCriterion, Timestamp};
-use kupari_client::{MemberClient, NodeClient};
+use kupari_client::api::{CheckName, DuplicateCriterion, ErrorCode, Problem, Timestamp};
+use kupari_client::{MemberClient, NodeClient, NodeError};
 
 use super::history::{HistorySearch, PayeeNumbers};
 use super::{Entry, FileCheck, Overrides, describe_duplicate};
@@ -35,10 +35,21 @@ impl CheckVersion {
     /// Must precede the check that it stands for.
     pub async fn fetch(client: &MemberClient) -> Result<Self> {
         let created_at = Timestamp::now();
-        // A node that has answered a check is in sync. An empty one reports an old format version.
         let fetch_text = async |node: &NodeClient| {
             let (text, status) = (node.get_check_version().await?, node.get_status().await?);
-            Ok(status.node.is_none_or(|it| it.format_version >= MIN_FORMAT_VERSION).then_some(text))
+            if status.node.is_some_and(|it| it.format_version >= MIN_FORMAT_VERSION) {
+                return Ok(Some(text));
+            }
+            // An empty node reports an old format version, and a proxy may pass it the call for the status.
+            let replication =
+                status.checks.into_iter().find(|it| it.name == CheckName::Replication);
+            match replication.and_then(|check| check.waiting_on) {
+                Some(reason) => {
+                    let detail = format!("waiting on: {reason}");
+                    Err(NodeError::Api(Problem::new(ErrorCode::NotReady, detail)))
+                }
+                None => Ok(None),
+            }
         };
         let text = client.call(fetch_text).await?;
         Ok(Self { text, created_at })
