@@ -10,8 +10,7 @@
 An expiry in the header would need a new header format, and endorsers that refuse a signed batch would block the payer's chain. A query before every batch would slow every payment.
 
 **Cost.** Only a leader without a sibling pays: one round trip for such a batch, at most one such batch in 50 ms or in 3 ms per member, and a query to each member. That was not measured at full size.
-A pause of all of a member's nodes together was not covered at first. A leader with siblings now confirms its clock too, but only for a waiting payment that has an explicit expiry or is over an hour old.
-A new submission after such a pause remains an expected failure. Covering it would limit every client that sets `expires_at` to one batch in 0.9 s among 300 members, by calculation.
+A pause of all of a member's nodes together, hidden from each of them, is not covered, and is an expected failure. Confirming on every leader would cover it, at that cost for all members.
 A model that tested this fix showed that a confirmation which lasted through an outage let an earlier `low` payment precede a later `high` one. A late scan now collects again, once (`long_confirmation_of_the_clock_keeps_the_order_of_priorities`).
 
-**Tests.** `payment_that_expires_during_a_hidden_pause_of_its_leader_is_not_paid` and `payment_that_expires_during_a_hidden_pause_of_every_node_is_not_paid` in the simulator.
+**Tests.** `payment_that_expires_during_a_hidden_pause_of_its_leader_is_not_paid` in the simulator.

@@ -30,8 +30,6 @@ use crate::step::Step;
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
 /// This long before its expiry, a funded payment stops waiting for the funds check of another.
 const EXPIRY_MARGIN_MS: u64 = 3_000;
-/// After this wait, the default expiry of a payment is guarded like an explicit one.
-const LONG_WAIT_MS: u64 = 60 * 60 * 1_000;
 /// Exceeds a confirmation of the clock, unless the member is cut off.
 const MAX_COLLECTION_AGE_MS: u64 = 1_000;
 /// Each scan reads all payments that wait for a funds check, so this many delay the next by 1 ms.
@@ -281,25 +279,15 @@ impl BatchBuilder {
         }
     }
 
-    /// Moves every payment that may have become payable to `ready`, and sorts that. Returns whether the
-    /// clock needs a confirmation, because one of them may have expired during a pause.
+    /// Moves every payment that may have become payable to `ready`, and sorts that. Returns whether one
+    /// of them may have expired during a pause: it has waited, or its client has set its expiry.
     fn collect_ready(
         &mut self,
-        step: &Step,
+        outbox: &Outbox,
         due_by_ms: u64,
         ready_ms: u64,
         available: u128,
     ) -> bool {
-        let (outbox, commits_alone) = (step.state().outbox(), step.clock.commits_alone);
-        // With siblings, only a pause of every node stays hidden. That does not justify a round trip for
-        // a new payment, or for a short wait that precedes the default expiry by a day.
-        let may_expire_waiting = |queue_index: QueueIndex| {
-            commits_alone
-                || outbox.queue().get(&queue_index).is_some_and(|payment| {
-                    payment.request.options.expires_at_ms.is_some()
-                        || payment.accepted_at_ms.saturating_add(LONG_WAIT_MS) < due_by_ms
-                })
-        };
         let mut may_be_expired = false;
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
             self.first_unscanned = queue_index + 1;
@@ -307,10 +295,8 @@ impl BatchBuilder {
                 continue;
             }
             let options = &payment.request.options;
-            may_be_expired |= match queue_index < self.first_never_scanned {
-                true => may_expire_waiting(queue_index),
-                false => commits_alone && options.expires_at_ms.is_some(),
-            };
+            may_be_expired |=
+                queue_index < self.first_never_scanned || options.expires_at_ms.is_some();
             match options.process_after_ms {
                 Some(due_ms) => self.scheduled.push(due_ms, queue_index),
                 None => self.ready.push(Candidate {
@@ -337,11 +323,9 @@ impl BatchBuilder {
         if self.smallest_unfunded.take_if(|amount| u128::from(*amount) <= available).is_some() {
             self.ready.append(&mut self.unfunded);
         }
-        may_be_expired |=
-            self.ready[ready_count..].iter().any(|it| may_expire_waiting(it.queue_index));
         // The list consists of a few sorted runs, which the stable sort merges in linear time.
         self.ready.sort();
-        may_be_expired
+        may_be_expired || self.ready.len() > ready_count
     }
 
     /// Returns the sum of the reservations that remain, and removes the others. `available` goes to
@@ -382,7 +366,8 @@ impl BatchBuilder {
         let is_late = self.recollection_ms.take().is_some_and(|it| it <= step.now_ms());
         let is_first_collection = !self.awaits_clock;
         self.awaits_clock = (is_first_collection || is_late)
-            && self.collect_ready(step, time.earliest_ms, ready_ms, available);
+            && self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available)
+            && step.clock.needs_confirmation;
         if self.awaits_clock {
             self.recollection_ms =
                 is_first_collection.then(|| step.now_ms() + MAX_COLLECTION_AGE_MS);

@@ -246,29 +246,11 @@ fn payment_that_expires_during_a_hidden_pause_of_its_leader_is_not_paid() -> Out
     expire_payment_during_hidden_pause(start_network(create_config(4, 0))?, false)
 }
 
-#[test]
-fn payment_that_expires_during_a_hidden_pause_of_every_node_is_not_paid() -> Outcome {
-    expire_payment_during_hidden_pause(start_network(create_config(4, 0))?, true)
-}
-
-/// A known issue: a leader with siblings does not confirm its clock for a new payment.
+/// A known issue: a leader with siblings relies on them to replace it.
 #[test]
 #[should_panic(expected = "PaymentTime")]
-fn expired_submission_after_a_hidden_pause_of_every_node_is_not_paid() {
-    const PAUSE_MS: u64 = 30_000;
-    let mut simulation = start_network(create_config(4, 0)).unwrap();
-    simulation.run_for(10_000).unwrap();
-    let expires_at_ms = Some(simulation.get_true_ms() + PAUSE_MS / 2);
-    let hosts = Vec::from_iter(simulation.get_hosts(PAYER));
-    hosts.iter().for_each(|&host| simulation.set_paused(host, true));
-    simulation.run_for(PAUSE_MS).unwrap();
-    for host in hosts {
-        simulation.hide_pause(host, PAUSE_MS);
-        simulation.set_paused(host, false);
-    }
-    let options = PaymentOptions { expires_at_ms, ..PaymentOptions::default() };
-    let index = simulation.add_payment(1, options);
-    assert_eq!(simulation.wait_for_outcome(index).unwrap(), Some(Failure::Expired));
+fn payment_that_expires_during_a_hidden_pause_of_every_node_is_not_paid() {
+    expire_payment_during_hidden_pause(start_network(create_config(4, 0)).unwrap(), true).unwrap();
 }
 
 #[test]
