@@ -265,7 +265,7 @@ mod tests {
             let actor = &Actor::default();
             execute_request(step, batch_builder, committed, revocations, actor, request, true)
                 .unwrap()
-                .unwrap();
+                .unwrap_err();
             supersede_copies(step, Setting::Alert);
             requeue_copy(step, committed, create_token_copy(1));
             assert!(

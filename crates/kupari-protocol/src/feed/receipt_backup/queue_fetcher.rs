@@ -26,7 +26,7 @@ use crate::step::Step;
 const RETRY_DELAY_MS: u64 = 3_000;
 /// Paces the queries after a page without a valid copy, which anybody can create.
 const INVALID_PAGE_DELAY_MS: u64 = 100;
-/// The copies may exceed the memory, so further pages wait for the requeue while the received ones have this size.
+/// The copies may exceed the memory, so pages after the oldest copy wait for its requeue while the received ones have this size.
 const MAX_RECEIVED_BYTES: usize = 32 << 20;
 /// The holders of a copy are among this many members after its owner, unless most of those were down.
 const SUCCESSOR_COUNT: usize = 2 * MAX_HOLDER_COUNT;
@@ -215,9 +215,15 @@ impl QueueFetcher {
         step: &mut Step,
         requeue: impl FnOnce(&mut Step, QueueCopy) -> std::io::Result<bool>,
     ) -> std::io::Result<()> {
-        let Some(&(is_key_replaced, _)) = self.copies.keys().next() else { return Ok(()) };
+        let Some(&(is_key_replaced, key)) = self.copies.keys().next() else { return Ok(()) };
+        // Another holder may have an earlier copy, such as that of a payment's token.
+        let is_early = step.now_ms() < self.progress_ms + LOOKUP_TIMEOUT_MS
+            && (self.scans.iter())
+                .any(|(&peer, it)| it.last_key < key && step.peers.is_connected(peer));
         // A later page may have the same payments under the present key.
-        if is_key_replaced && self.expects_pages(step) && self.received_bytes < MAX_RECEIVED_BYTES {
+        let may_be_renewed =
+            is_key_replaced && self.expects_pages(step) && self.received_bytes < MAX_RECEIVED_BYTES;
+        if is_early || may_be_renewed {
             step.wake_at(self.progress_ms + LOOKUP_TIMEOUT_MS);
             return Ok(());
         }
@@ -259,8 +265,9 @@ impl QueueFetcher {
         if !can_requeue {
             self.progress_ms = step.now_ms();
         }
+        let oldest_key = self.copies.keys().next().map_or(u64::MAX, |&(_, key)| key);
         for (&peer, scan) in &mut self.scans {
-            if (scan.last_key == self.start_key || self.received_bytes < MAX_RECEIVED_BYTES)
+            if (scan.last_key < oldest_key || self.received_bytes < MAX_RECEIVED_BYTES)
                 && step.peers.is_connected(peer)
                 && step.poll_deadline(scan.next_query_ms)
             {
@@ -319,6 +326,32 @@ mod tests {
             fetcher.handle_pages(&step, holder, &page);
         }
         assert_eq!(Vec::from_iter(fetcher.copies.into_keys()), [(false, 2)]);
+    }
+
+    #[test]
+    fn copy_waits_for_the_earlier_ones_of_a_slower_holder_even_beyond_the_memory_limit() {
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+        let [slow_holder, substitute] = [AccountId(1), AccountId(2)];
+        [slow_holder, substitute].into_iter().for_each(|it| step.peers.set_connected(it, true));
+        let (mut fetcher, mut keys) = (QueueFetcher::new(&step, 0), Vec::new());
+        let [mut latest_page] = create_page(&mut step, 2);
+        latest_page.from_sequence = 0;
+        fetcher.handle_pages(&step, substitute, &[latest_page]);
+        for from_sequence in 0..3 {
+            let page = create_page(&mut step, from_sequence);
+            fetcher.handle_pages(&step, slow_holder, &page);
+            for _ in 0..3 {
+                let requeue = |_: &mut Step, copy: QueueCopy| {
+                    keys.push(copy.key);
+                    Ok(true)
+                };
+                fetcher.requeue_next_copy(&mut step, requeue).unwrap();
+            }
+            fetcher.received_bytes = MAX_RECEIVED_BYTES;
+            fetcher.advance(&mut step);
+            assert!(fetcher.scans[&slow_holder].next_query_ms > step.now_ms(), "a query is sent");
+        }
+        assert_eq!(keys, [1, 2, 3]);
     }
 
     #[test]
