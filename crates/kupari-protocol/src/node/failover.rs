@@ -140,7 +140,7 @@ impl<H: HistoryStore> Node<H> {
     /// Tells the replica if its log lacks the header that `witness` has of this member.
     fn check_own_header(&mut self, witness: AccountId, signed: &SignedHeader) -> Result {
         let index = signed.header.index;
-        if !self.committed.lacks_own_header(index)
+        if !self.committed.lacks_own_header(&signed.header)
             || !self.witness_caller.check_new_header(witness, signed)
         {
             return Ok(());

@@ -16,7 +16,7 @@ pub(crate) mod rollback;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::AccountId;
+use kupari_types::{AccountId, Header};
 
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::formats::Section;
@@ -100,12 +100,17 @@ impl MemberState {
         &self.payments.unrecovered
     }
 
-    /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
-    /// A header is committed before it is signed.
-    pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
+    /// Returns whether `header` of the member shows that this state lacks committed entries.
+    ///
+    /// A header is committed before it is signed. One that starts below the end of the certified chain was forgotten
+    /// in a rollback, and a skip has voided it. Its index may still be a window ahead.
+    pub(crate) fn lacks_own_header(&self, header: &Header) -> bool {
+        let (cut, index) = (&self.chain.cut, header.index);
         let locks = self.chain.locks[self.member].batches.iter().map(|lock| lock.header());
         let mut headers =
             locks.chain(self.payments.outbox.pending().iter().map(|pending| &pending.header));
-        self.chain.cut.get_index(self.member) < index && headers.all(|header| header.index < index)
+        cut.get_index(self.member) < index
+            && cut.get_next_sequence(self.member) <= header.first_sequence
+            && headers.all(|header| header.index < index)
     }
 }

@@ -253,7 +253,8 @@ mod tests {
         let get_copy = |step: &Step| {
             step.state().receipt_copies().segment_ends.get(&payer).copied().unwrap_or_default()
         };
-        for _ in 0..100_000 {
+        for index in 0..100_000 {
+            step.now.monotonic_ms = index / 50;
             let (first_sequence, ciphertext) = (get_copy(&step).0, "".into());
             let next_sequence = first_sequence + 1;
             let segment =
@@ -261,9 +262,8 @@ mod tests {
             store.append_segment(&mut step, &pacemaker, payer, Some(segment));
         }
         let (stored_count, quota) = get_copy(&step);
-        assert!((1_400..3_000).contains(&stored_count), "{stored_count} segments at once");
-        let free_percentage = 100 - stored_count * 100 / MAX_DAILY_SEGMENT_COUNT;
-        assert!(!quota.has_share(step.get_timestamp_ms(), free_percentage));
+        assert!((3_000..8_000).contains(&stored_count), "{stored_count} segments in 2 s");
+        assert!(!quota.has_share(step.get_timestamp_ms(), 99), "they cost under 1% of the quota");
     }
 
     #[test]

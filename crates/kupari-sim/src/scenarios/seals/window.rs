@@ -4,7 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use kupari_protocol::api::PaymentStatus;
+use kupari_protocol::message::{FailoverMessage, NodeMessage};
+use kupari_replication::WitnessRequest;
 use kupari_types::MAX_LOCKED_HEADERS;
+use kupari_types::ledger::WriterRecord;
 
 use super::*;
 use crate::Config;
@@ -433,4 +436,43 @@ fn pending_withdrawal_that_is_certified_without_its_payer_keeps_its_id() -> Outc
 #[test]
 fn pending_withdrawal_that_the_recovery_finishes_keeps_its_id() -> Outcome {
     recover_pending_withdrawals(|_, _| Ok(()))
+}
+
+#[test]
+fn forgotten_header_that_a_recovery_has_voided_blocks_no_takeover() -> Outcome {
+    (0..2).try_for_each(take_over_despite_a_forgotten_header)
+}
+
+/// A witness has kept the last header of a forgotten window, and shows it once `replica` has crashed.
+fn take_over_despite_a_forgotten_header(replica: usize) -> Outcome {
+    let mut config = create_window_config(7);
+    config.members[PAYER.index()].node_count = 2;
+    let mut simulation = start_network(config)?;
+    let batches = simulation.fill_window(&[PAYEE; FULL_COUNT], FULL_COUNT)?;
+    let forgotten = batches[FULL_COUNT - 1].signed();
+    simulation.checker.note_rollback(PAYER);
+    let hosts = simulation.get_hosts(PAYER);
+    hosts.iter().for_each(|&host| simulation.replace_disk(host, DiskImage::default()));
+    simulation.network.filter = None;
+    // Repeated payments would extend the chain beyond that header.
+    simulation.groups[PAYER.index()].client.payments.clear();
+    simulation.start_member(PAYER)?;
+    simulation.pay_and_wait(PAYER, AccountId(3))?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_certified_index(PAYER) + 2 < forgotten.header.index);
+    simulation.crash_process(hosts[replica]);
+    assert!(simulation.hosts[hosts[replica]].process.is_none());
+    let reply = NodeMessage::Failover(Box::new(FailoverMessage::Reply {
+        request: WitnessRequest::Store(WriterRecord::default()),
+        committee_version: 0,
+        is_complete: false,
+        register: Default::default(),
+        latest_header: Some(Box::new(forgotten.clone())),
+    }));
+    for _ in 0..2_000 {
+        // The simulator removes the header from the replies of a Byzantine member.
+        simulation.send_as_member(AccountId(6), &[PAYER], PeerMessage::Node(reply.clone()));
+        simulation.run_for(5)?;
+    }
+    simulation.pay_and_wait(PAYER, AccountId(3)).map(drop)
 }
