@@ -167,10 +167,9 @@ impl LockRecovery {
         let report_count = step.membership.committee.count_members(&self.reporters);
         let has_quorum = report_count >= step.membership.committee.quorum_size();
         // No quorum of a dissolved network will return, and none answers a former member.
-        let view = step.state().ledger();
         if !has_quorum
-            && !view.is_final()
-            && !view.list_former_members(&step.membership).contains(step.member)
+            && !step.state().ledger().is_final()
+            && !step.state().is_former_member(&step.membership)
         {
             return false;
         }

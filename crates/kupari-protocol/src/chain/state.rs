@@ -145,6 +145,11 @@ impl MemberState {
         &self.chain.ledger
     }
 
+    /// Returns whether this member has left for good. No peer then counts as connected, but its queries for copies are answered.
+    pub(crate) fn is_former_member(&self, membership: &Membership) -> bool {
+        self.ledger().list_former_members(membership).contains(self.member)
+    }
+
     /// Returns that block with its signature.
     pub fn get_observed_view(&self) -> ObservedView {
         ObservedView { view: self.chain.ledger.clone(), signature: self.chain.view_signature }

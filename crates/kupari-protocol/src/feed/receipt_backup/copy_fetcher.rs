@@ -71,9 +71,7 @@ impl CopyFetcher {
             }
         }
         let now_ms = step.now_ms();
-        // No peer counts as connected to a former member, although its links carry these queries.
-        let is_former =
-            step.state().ledger().list_former_members(&step.membership).contains(step.member);
+        let is_former = step.state().is_former_member(&step.membership);
         self.holders.retain(|&peer, holder| {
             let is_due = holder.next_query_ms <= now_ms
                 && (is_former || step.peers.is_connected(peer))

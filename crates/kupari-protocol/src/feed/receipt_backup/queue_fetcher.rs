@@ -216,10 +216,12 @@ impl QueueFetcher {
         requeue: impl FnOnce(&mut Step, QueueCopy) -> std::io::Result<bool>,
     ) -> std::io::Result<()> {
         let Some(&(is_key_replaced, key)) = self.copies.keys().next() else { return Ok(()) };
+        let is_former = step.state().is_former_member(&step.membership);
         // Another holder may have an earlier copy, such as that of a payment's token.
         let is_early = step.now_ms() < self.progress_ms + LOOKUP_TIMEOUT_MS
-            && (self.scans.iter())
-                .any(|(&peer, it)| it.last_key < key && step.peers.is_connected(peer));
+            && (self.scans.iter()).any(|(&peer, it)| {
+                it.last_key < key && (is_former || step.peers.is_connected(peer))
+            });
         // A later page may have the same payments under the present key.
         let may_be_renewed =
             is_key_replaced && self.expects_pages(step) && self.received_bytes < MAX_RECEIVED_BYTES;
@@ -265,10 +267,11 @@ impl QueueFetcher {
         if !can_requeue {
             self.progress_ms = step.now_ms();
         }
+        let is_former = step.state().is_former_member(&step.membership);
         let oldest_key = self.copies.keys().next().map_or(u64::MAX, |&(_, key)| key);
         for (&peer, scan) in &mut self.scans {
             if (scan.last_key < oldest_key || self.received_bytes < MAX_RECEIVED_BYTES)
-                && step.peers.is_connected(peer)
+                && (is_former || step.peers.is_connected(peer))
                 && step.poll_deadline(scan.next_query_ms)
             {
                 scan.next_query_ms = step.schedule(RETRY_DELAY_MS);
