@@ -24,7 +24,7 @@ pub const fn get_generation(index: u64) -> Generation {
 }
 
 /// Returns the index of the ledger's header that starts `generation`.
-pub(crate) fn get_first_index(generation: Generation) -> u64 {
+pub fn get_first_index(generation: Generation) -> u64 {
     u64::from(generation) << POSITION_BITS
 }
 

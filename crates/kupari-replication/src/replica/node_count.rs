@@ -122,6 +122,8 @@ impl Replica {
                     || self.node_count.is_reduced
                         && self.takeover.has_prepared
                         && self.log.get_last_index() == 0
+                        // Without a signed header no node has run. The seal of a new key hides the headers.
+                        && (self.is_log_incomplete || self.register.is_key_replaced)
             }
         };
         self.node_count.awaits_removed_writer

@@ -3,17 +3,25 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Epoch, KeyVersion};
+use kupari_types::{Epoch, KeyVersion, get_first_index, get_generation};
 
 use crate::api::TokenName;
 use crate::state::{MemberState, QueueIndex};
 
-/// A key starts with the index of the member's head, which every recovery raises. So a rollback reuses no key.
-const KEY_COUNTER_BITS: u32 = 24;
+/// A key has the generation of the member's head, its position in that, and a counter. Every recovery raises the head,
+/// so a rollback reuses no key. The counter covers 2 GiB of copies at one head.
+const KEY_COUNTER_BITS: u32 = 14;
+/// Enough for 50 headers a second over ten years, and leaves room for 65,534 seals.
+const KEY_POSITION_BITS: u32 = 34;
+/// Leaves room for the counter after the highest base key.
+const MAX_KEY_GENERATION: u64 = (1 << (u64::BITS - KEY_POSITION_BITS - KEY_COUNTER_BITS)) - 2;
 
 /// Returns the key that precedes those of the copies that are made while the member's head has `index`.
 pub(crate) fn compute_base_key(index: u64) -> u64 {
-    index << KEY_COUNTER_BITS
+    let generation = get_generation(index);
+    let position = (index - get_first_index(generation)).min((1 << KEY_POSITION_BITS) - 1);
+    (u64::from(generation).min(MAX_KEY_GENERATION) << KEY_POSITION_BITS | position)
+        << KEY_COUNTER_BITS
 }
 
 /// A value that a later change replaces.
@@ -119,5 +127,18 @@ impl MemberState {
         if old.copied_index.is_none() && new.copied_index.is_some() && !changes.is_empty() {
             self.payments.outbox.note_change();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn base_key_grows_with_the_position_and_across_seals() {
+        let indexes = [0, 1, 2, 65_534].into_iter().flat_map(|generation| {
+            [0, 1, 1 << 33].map(|position| get_first_index(generation) + position)
+        });
+        assert!(indexes.map(compute_base_key).is_sorted_by(|earlier, later| earlier < later));
     }
 }
