@@ -15,7 +15,7 @@ pub use self::pain_file::REQUESTED_TIME_KEY;
 pub use self::profile::{Profile, ProfileDraft, Question};
 pub use self::row::Row;
 pub use self::text::decode_file;
-pub use self::validate::{MAX_MESSAGE_COUNT, Validator};
+pub use self::validate::{MAX_MESSAGE_COUNT, Validator, check_year};
 
 /// The most payments in one file.
 const MAX_ROW_COUNT: usize = 1_000_000;

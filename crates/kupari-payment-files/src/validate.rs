@@ -269,6 +269,9 @@ fn read_optional_fields(cells: &Cells, mut payment: NewPayment) -> Result<NewPay
 /// A date, or a time without an offset, is refused: its instant depends on an unknown time zone.
 fn parse_time(column: &str, text: &str) -> Result<Option<Timestamp>> {
     let time = Some(text).filter(|text| !text.is_empty()).map(parse_timestamp).transpose().ok();
+    if let Some(time) = time.flatten() {
+        check_year(time).with_context(|| format!("{column} {}", quote(text)))?;
+    }
     time.with_context(|| {
         format!(
             "{column} {} is not a time with a UTC offset; format the column as text, and write it \
@@ -276,6 +279,13 @@ fn parse_time(column: &str, text: &str) -> Result<Option<Timestamp>> {
             quote(text)
         )
     })
+}
+
+/// Fails for a time such as `0027-03-01`, which would be due at once. The year 1 is a common placeholder for no date.
+pub fn check_year(time: Timestamp) -> Result<()> {
+    let year = jiff::tz::TimeZone::UTC.to_datetime(time).year();
+    ensure!(!(10..100).contains(&year), "this is a two-digit year; write it like 20{year}");
+    Ok(())
 }
 
 /// Quotes the start of `text`, with control characters escaped.

@@ -139,8 +139,12 @@ pub async fn execute_run(
     let blocked_rows = Vec::from_iter(rows.iter().zip(&checks).filter_map(|(row, check)| {
         (check.is_payable() && blocked_ids.contains(row.id())).then_some(row)
     }));
-    let preview =
+    let mut preview =
         Preview::new(payer, currency, &rows, &checks, duplicates.count_rows(), blocked_rows.len());
+    // A confirmation of the last held rows does pay their atomic request.
+    if args.atomic && checks.iter().all(|it| it.existing.as_ref().is_none_or(|it| !it.is_held)) {
+        preview.require_all_rows();
+    }
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
     {

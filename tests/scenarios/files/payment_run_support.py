@@ -97,14 +97,16 @@ class Devnet:
         return result
 
     def pay_on_terminal(self, text, answer_question):
-        """Runs `kupari pay --file` on a terminal, and returns its output.
+        return self.run_on_terminal(["pay", "--file", self.write_file(text, "csv")], answer_question)
+
+    def run_on_terminal(self, arguments, answer_question):
+        """Runs `kupari` with `arguments` on a terminal, and returns its output.
 
         `answer_question(output)` returns the answer whenever the output ends like a question.
         """
         controller, terminal = pty.openpty()
-        arguments = [BINARY, "pay", "--file", self.write_file(text, "csv")]
         streams = {"stdin": terminal, "stdout": terminal, "stderr": terminal}
-        process = subprocess.Popen(arguments, env=self.build_environment(), **streams)
+        process = subprocess.Popen([BINARY, *arguments], env=self.build_environment(), **streams)
         output, answered_length, deadline = "", 0, time.monotonic() + 60
         try:
             while True:

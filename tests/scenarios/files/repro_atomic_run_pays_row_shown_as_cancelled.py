@@ -24,7 +24,7 @@ def list_failures(devnet):
     preview_minor = int(json.loads(dry_run.stdout)["new_minor"]) if dry_run.returncode == 0 else 0
     result = devnet.pay_file(text, "--atomic")
     print(result.stderr + result.stdout)
-    if result.paid_minor > preview_minor:
+    if result.paid_minor != preview_minor:
         yield f"the preview has new_minor {preview_minor}, and the run paid {result.paid_minor}"
     payment = devnet.find_payment(cancelled_id)
     if payment and payment["status"] in ("saved", "settled"):

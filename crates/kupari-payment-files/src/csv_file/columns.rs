@@ -8,7 +8,7 @@ use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
 
 use super::currencies::{is_currency_name, is_unit_name, is_unmistakable_code};
-use super::titles::{is_instruction, is_unclear_note};
+use super::titles::{has_later_payment_date, is_instruction, is_unclear_note};
 use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
 use crate::amount::{parse_amount, strip_currency};
 use crate::dates::DateParser;
@@ -60,6 +60,8 @@ struct ValueSummary {
     is_unit: bool,
     is_party: bool,
     is_condition: bool,
+    is_approver: bool,
+    has_empty_cell: bool,
     is_net_amount: bool,
     /// Whether a cell may forbid its row's payment, or contradicts one of its fields.
     has_blocking_value: bool,
@@ -182,6 +184,7 @@ impl Classifier<'_> {
                 is_unit: is_currency_name(&column.name) || is_unit_name(&column.name),
                 is_party: VOCABULARY.is_party_name(term),
                 is_condition: VOCABULARY.condition_names.contains(term),
+                is_approver: VOCABULARY.approver_names.contains(term),
                 is_net_amount: VOCABULARY.net_amount_names.contains(term),
                 is_document: VOCABULARY.is_document_name(term),
                 is_description: is_note || VOCABULARY.description_parts.has_substring_of(term),
@@ -203,6 +206,7 @@ impl Classifier<'_> {
             for (column, summary) in unassigned.filter(|(column, _)| column.rule.is_none()) {
                 let cell = record.get_field(column.index);
                 summary.differs_from_amount |= Some(cell) != amount;
+                summary.has_empty_cell |= cell.is_empty() && payee.is_some_and(|it| !it.is_empty());
                 summary.has_blocking_value |= summary.is_party && self.is_third_member(cell, payee)
                     || summary.is_condition
                         && !VOCABULARY.approving_values.contains(&normalize_term(cell))
@@ -215,13 +219,19 @@ impl Classifier<'_> {
                     summary.has_blocking_value = summary.has_blocking_value
                         || match summary.is_note {
                             true => is_unclear_note(cell, self.date_parser, self.now),
-                            false => VOCABULARY.forbids_payment(cell),
+                            false => {
+                                VOCABULARY.forbids_payment(cell)
+                                    || has_later_payment_date(cell, self.date_parser, self.now)
+                            }
                         };
                     summary.identifier_field = (summary.identifier_field)
                         .or_else(|| self.find_identifier_field(summary, cell, identifiers));
                     self.add_value(summary, &cell[..cell.floor_char_boundary(MAX_TERM_BYTES)]);
                 }
             }
+        }
+        for summary in summaries.iter_mut().filter(|summary| summary.is_approver) {
+            summary.has_blocking_value |= summary.has_empty_cell && !summary.samples.is_empty();
         }
         // A short row has no cell in these columns.
         for summary in &mut summaries[min_field_count..] {

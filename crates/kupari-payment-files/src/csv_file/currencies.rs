@@ -34,6 +34,12 @@ const SCALE_WORDS: [&str; 16] = [
     "groszach",
 ];
 
+/// After one of these, `1000` is the unit of the amounts, as in `Summat 1000 EUR`, and not their total.
+const AMOUNT_PLURALS: [&str; 10] = [
+    "amounts", "figures", "values", "summat", "luvut", "beträge", "montants", "importes",
+    "importi", "bedragen",
+];
+
 /// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
 const WORD_CODES: [&str; 4] = ["ALL", "BOB", "KGS", "TOP"];
 /// Codes in common use that ISO 4217 lacks, each with the standard one.
@@ -204,7 +210,12 @@ fn ends_with_scale(words: &[&str]) -> bool {
     let is_unit_position = previous == "in" && singular.len() > 1 || previous == "x";
     let is_prefixed_code = (word.strip_prefix(['k', 'm', 't']))
         .is_some_and(|code| MAJOR_CODES.contains(&&*code.to_ascii_uppercase()));
+    let is_thousand_label = match words {
+        [.., label, "1000", _] | [.., label, "1", "000", _] => AMOUNT_PLURALS.contains(label),
+        _ => false,
+    };
     is_prefixed_code
+        || is_thousand_label && (is_code(word) || word.starts_with("euro"))
         || *word == "x1000"
         || !is_quantity && SCALE_WORDS.contains(word)
         || previous == "amount" && *word == "minor"
@@ -342,6 +353,9 @@ mod tests {
             ("EUR '000", false),
             ("in TEUR", false),
             ("Amounts x 1000", false),
+            ("Summat 1000 EUR", false),
+            ("Luvut (1 000 €)", false),
+            ("Total 1000 EUR", true),
             ("VAT 24 per cent, rounded to cents", true),
             ("Total EUR 1 000, limit 2 million", true),
             ("Total EUR 1000, lengths in m", true),

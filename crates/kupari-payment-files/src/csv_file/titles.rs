@@ -77,12 +77,21 @@ pub fn list_unclear_titles(
 }
 
 fn is_payment_date_label(term: &str) -> bool {
-    VOCABULARY.find_field(term) == Some(Field::PaymentDate)
+    VOCABULARY.is_field_name(term, Field::PaymentDate)
 }
 
 fn has_payment_date_label(terms: &[String]) -> bool {
     let mut labels = (1..=MAX_PHRASE_WORD_COUNT).flat_map(|word_count| terms.windows(word_count));
     labels.any(|label| is_payment_date_label(&label.concat()))
+}
+
+/// Returns whether `text` has the label of a payment date, and a date that may be in the future.
+pub fn has_later_payment_date(text: &str, parser: &DateParser, now: &ZonedDateTime) -> bool {
+    text.contains(char::is_numeric)
+        && text.contains(' ')
+        && has_payment_date_label(&list_terms(text))
+        && (has_future_date(&split_words(text), parser, now)
+            || has_unread_date(text, parser, now.date()))
 }
 
 /// Returns whether the free text `note` has a blocking phrase or a future date.
@@ -104,6 +113,7 @@ pub fn is_unclear_note(note: &str, parser: &DateParser, now: &ZonedDateTime) -> 
     let has_date = words.iter().any(is_future_date) || words.windows(3).any(is_written_date);
     VOCABULARY.has_blocking_phrase(&list_terms(note))
         || VOCABULARY.forbids_payment(note)
+        || has_later_payment_date(note, parser, now)
         || has_date && has_future_date(&words, parser, now)
 }
 

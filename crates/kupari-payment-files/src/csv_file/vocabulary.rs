@@ -99,6 +99,7 @@ pub struct Vocabulary {
     pub party_names: Terms,
     pub common_currencies: Terms,
     pub condition_names: Terms,
+    pub approver_names: Terms,
     pub approving_values: Terms,
     pub net_amount_names: Terms,
     pub tax_amount_names: Terms,
@@ -114,6 +115,10 @@ pub struct Vocabulary {
 impl Vocabulary {
     pub fn find_field(&self, term: &str) -> Option<Field> {
         find_key(&self.fields, term)
+    }
+
+    pub fn is_field_name(&self, term: &str, field: Field) -> bool {
+        self.fields[&field].contains(term)
     }
 
     pub fn find_proposed_field(&self, term: &str) -> Option<Field> {

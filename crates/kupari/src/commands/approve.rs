@@ -65,11 +65,14 @@ async fn approve_run(args: &Args, client: &MemberClient, path: &Path) -> Result<
     let payer = format_payer(&client.call(NodeClient::get_status).await?);
     let run_ids = read_unpaid_ids(path, encoding_rs::UTF_8, &payer)
         .with_context(|| format!("cannot use {}", path.display()))?;
-    let query = PaymentQuery { waiting_on: Some(WaitingOn::Approval), ..PaymentQuery::default() };
-    let waiting = list_payments(client, query).await?.into_iter();
-    let waiting = waiting.filter_map(|payment| Some((payment.id.clone()?, payment)));
-    let (payments, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
-        waiting.partition(|(id, _)| run_ids.contains(&*normalize_text(&escape_formulas(id))));
+    let list_waiting = async || -> Result<(BTreeMap<_, _>, BTreeMap<_, _>)> {
+        let query =
+            PaymentQuery { waiting_on: Some(WaitingOn::Approval), ..PaymentQuery::default() };
+        let waiting = list_payments(client, query).await?.into_iter();
+        let waiting = waiting.filter_map(|payment| Some((payment.id.clone()?, payment)));
+        Ok(waiting.partition(|(id, _)| run_ids.contains(&*normalize_text(&escape_formulas(id)))))
+    };
+    let (payments, others) = list_waiting().await?;
     ensure!(!payments.is_empty(), "no payment of {} waits on approval", path.display());
     check_atomic_requests(&payments, &others, path)?;
     let mut totals = BTreeMap::<_, (usize, u128)>::new();
@@ -79,6 +82,12 @@ async fn approve_run(args: &Args, client: &MemberClient, path: &Path) -> Result<
     }
     for (payee, (count, amount)) in &totals {
         eprintln!("{payee}: {count} payments, {}", format_decimal(*amount));
+    }
+    if let count @ 1.. = payments.values().filter(|it| it.private.suspended).count() {
+        eprintln!(
+            "warning: {count} payments are suspended, because a token that submitted, approved or \
+             released them was revoked; check that they are genuine"
+        );
     }
     let total: u128 = totals.values().map(|(_, amount)| amount).sum();
     let summary = format!("{} payments, total {}", payments.len(), format_decimal(total));
@@ -93,6 +102,17 @@ async fn approve_run(args: &Args, client: &MemberClient, path: &Path) -> Result<
         args.yes || crate::prompt::ask_confirmation(&question, "approve")?,
         "not confirmed; nothing was approved"
     );
+    if !args.yes {
+        // The question may have been open for hours.
+        let (current, _) = list_waiting().await?;
+        let is_unchanged = |(id, shown): (&String, &ListedPayment)| {
+            current.get(id).is_some_and(|it| it.private.suspended == shown.private.suspended)
+        };
+        ensure!(
+            payments.iter().all(is_unchanged),
+            "some of these payments have changed since the question; nothing was approved"
+        );
+    }
     let mut approved_count = 0;
     for chunk in split_into_chunks(&payments) {
         let result = client.call(|node| node.approve_payments(&chunk)).await;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
     Currency, FundsPolicy, NewPayment, Payment, PaymentKey, Priority, RefusalReason, Submission,
@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", required_unless_present = "file")]
     payee: Option<String>,
     /// The amount, with at most two decimal places, such as 1250.50.
-    #[arg(long, value_parser = parse_decimal, allow_negative_numbers = true)]
+    #[arg(long, value_parser = parse_payment_amount, allow_negative_numbers = true)]
     #[arg(required_unless_present = "file")]
     amount: Option<u64>,
     #[command(flatten)]
@@ -77,7 +77,7 @@ pub struct SubmitOptions {
     #[arg(long, default_value = "normal")]
     priority: Priority,
     /// Keep the payment queued until this time, in RFC 3339. Acceptance then counts as success.
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    #[arg(long, value_name = "TIME", value_parser = parse_due_time)]
     process_after: Option<Timestamp>,
     /// A string that never leaves the member. Repeat the option for several.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
@@ -122,6 +122,21 @@ impl SubmitOptions {
             ..NewPayment::default()
         }
     }
+}
+
+/// Refuses `0125050`, as a payment file does.
+pub fn parse_payment_amount(text: &str) -> Result<u64> {
+    let amount = parse_decimal(text)?;
+    ensure!(
+        !text.starts_with('0') || text.contains('.'),
+        "with leading zeros, this may be in cents; write it like 1250.00"
+    );
+    Ok(amount)
+}
+
+fn parse_due_time(text: &str) -> Result<Timestamp> {
+    let time = parse_timestamp(text)?;
+    kupari_payment_files::check_year(time).map(|()| time)
 }
 
 fn parse_metadata_entry(text: &str) -> Result<(String, String)> {
@@ -269,5 +284,18 @@ fn describe_status(payment: &Payment) -> String {
     match payment.describe_cause() {
         Some(cause) => format!("{} ({cause})", payment.status),
         None => payment.status.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_refuse_a_zero_padded_amount_and_a_two_digit_year() {
+        let amounts = ["0125050", "0.50", "01250.50", "1250"].map(parse_payment_amount);
+        assert_eq!(amounts.map(Result::ok), [None, Some(50), Some(125_050), Some(125_000)]);
+        let times = ["0027-03-01T00:00Z", "2027-03-01T00:00Z", "0001-01-01T00:00Z"];
+        assert_eq!(times.map(|text| parse_due_time(text).is_ok()), [false, true, true]);
     }
 }

@@ -1,6 +1,5 @@
 //! `kupari withdraw`.
 
-use kupari_client::amount::parse_decimal;
 use kupari_types::Genesis;
 
 use super::pay::{PaymentDetails, SubmitOptions, submit_single_payment};
@@ -8,7 +7,7 @@ use super::pay::{PaymentDetails, SubmitOptions, submit_single_payment};
 #[derive(clap::Args)]
 pub struct Args {
     /// The amount, with at most two decimal places, such as 1250.50.
-    #[arg(long, value_parser = parse_decimal, allow_negative_numbers = true)]
+    #[arg(long, value_parser = super::pay::parse_payment_amount, allow_negative_numbers = true)]
     amount: u64,
     #[command(flatten)]
     details: PaymentDetails,

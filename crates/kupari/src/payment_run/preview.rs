@@ -107,6 +107,9 @@ pub struct Preview {
     /// The rows with unused ids that the member would reject.
     #[serde(skip)]
     rejected_count: usize,
+    /// The valid new rows that an atomic run cannot pay because of the others.
+    #[serde(skip)]
+    prevented_count: usize,
     /// The new rows that are due later.
     scheduled_count: usize,
     /// The new rows that seem to pay an invoice again.
@@ -144,9 +147,18 @@ impl Preview {
                 .iter()
                 .filter(|it| it.has_error && it.existing.is_none())
                 .count(),
+            prevented_count: 0,
             scheduled_count: new_rows().filter(|row| row.process_after > now).count(),
             duplicate_count,
             blocked_count,
+        }
+    }
+
+    /// Adapts the figures to an atomic run, which pays all of its rows or none.
+    pub fn require_all_rows(&mut self) {
+        if self.new_count < self.payment_count {
+            self.prevented_count = std::mem::take(&mut self.new_count);
+            (self.new_minor, self.scheduled_count) = (0, 0);
         }
     }
 }
@@ -156,7 +168,7 @@ impl fmt::Display for Preview {
         let Self { payer, currency, payment_count, new_count, .. } = self;
         let [total, new_total] = [self.total_minor, self.new_minor].map(format_decimal);
         write!(formatter, "{payment_count} payments from {payer}, total {total} {currency}")?;
-        let used_count = payment_count - new_count - self.rejected_count;
+        let used_count = payment_count - new_count - self.rejected_count - self.prevented_count;
         if self.rejected_count > 0 {
             write!(formatter, "; {} will be rejected", self.rejected_count)?;
         }
@@ -164,6 +176,9 @@ impl fmt::Display for Preview {
             write!(formatter, "; every id was submitted before")?;
         } else if used_count > 0 {
             write!(formatter, "; {used_count} ids were submitted before")?;
+        }
+        if self.prevented_count > 0 {
+            write!(formatter, "; the run is atomic")?;
         }
         if *new_count == 0 {
             write!(formatter, ", so nothing new will be paid")?;
