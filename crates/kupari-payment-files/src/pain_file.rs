@@ -26,6 +26,8 @@ use super::validate::{Cells, Validator};
 /// The message's element from version 3 on, in version 2, and in Italy's CBI variant.
 const MESSAGE_NAMES: [&str; 3] = ["CstmrCdtTrfInitn", "pain.001.001.02", "CBIPaymentRequest"];
 const NAMESPACE_PARTS: [&str; 2] = ["pain.001.", "CBIPaymentRequest"];
+/// The elements that have dates of their own, none of which says when to pay.
+const DATED_NAMES: [&str; 5] = ["RmtInf", "Tax", "RgltryRptg", "MndtRltdInf", "SplmtryData"];
 /// The `EndToEndId` of a transaction that has none.
 const PLACEHOLDER_ID: &str = "NOTPROVIDED";
 /// The metadata key of a row's date that is not its `process_after`. Rows that differ only in
@@ -42,7 +44,9 @@ pub fn is_xml(text: &str) -> bool {
 pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Result<()> {
     let outline = Outline::new(text)?;
     outline.extract_root()?.visit_element(|root| {
-        let header = find_element(find_message(root)?, "GrpHdr")?.context("GrpHdr is missing")?;
+        let message = find_message(root)?;
+        check_stray_dates(message, &["GrpHdr", "PmtInf"])?;
+        let header = find_element(message, "GrpHdr")?.context("GrpHdr is missing")?;
         let message_id = require_text(header, "MsgId")?;
         let mut reader = Reader { validator, message_id, line: 0, zone };
         require_text(header, "NbOfTxs")?;
@@ -259,19 +263,24 @@ fn check_stray_dates(element: Node, known_names: &[&str]) -> Result<()> {
         let name = get_name(*node).to_ascii_lowercase();
         ["exctnd", "exctd", "execdt", "executiond"].iter().any(|part| name.contains(part))
     };
-    let has_date_value = |node: Node| {
-        let text = join_text_nodes(node).filter(|text| text.contains('-'));
-        text.is_some_and(|text| parse_xml_time(&text, &TimeZone::UTC).is_ok())
-            || node.children().any(|it| it.has_tag_name("Dt") || it.has_tag_name("DtTm"))
+    // An id may look like a date.
+    let has_date_value = |node: &Node| {
+        let text = join_text_nodes(*node).filter(|text| text.contains('-'));
+        !get_name(*node).ends_with("Id")
+            && text.is_some_and(|text| parse_xml_time(&text, &TimeZone::UTC).is_ok())
+    };
+    let has_date_name = |node: &Node| {
+        let name = node.tag_name().name();
+        name != "BirthDt"
+            && ["Dt", "DtTm", "Date", "DateTime"].iter().any(|end| name.ends_with(end))
     };
     for child in element.children().filter(|&it| !known_names.contains(&&*get_name(it))) {
-        // An id may look like a date, and a tax has a date of its own.
-        let name = get_name(child);
-        let is_date = !name.ends_with("Id")
-            && name != "Tax"
-            && (name.ends_with("Dt") || has_date_value(child));
-        if let Some(date) = child.descendants().find(is_execution_date).or(is_date.then_some(child))
-        {
+        let mut date = child.descendants().find(is_execution_date);
+        if !DATED_NAMES.contains(&&*get_name(child)) {
+            date = date.or(Some(child).filter(has_date_value));
+            date = date.or_else(|| child.descendants().find(has_date_name));
+        }
+        if let Some(date) = date {
             bail!("{} may be a misspelled or misplaced ReqdExctnDt", get_name(date));
         }
     }

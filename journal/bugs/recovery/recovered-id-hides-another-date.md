@@ -10,4 +10,4 @@
 
 **Still open.** Another date before the recovery, or another private field, is not noticed. That needs the fields in the [segments](../../decisions/segments-at-successors.md), and a recovery that reads all of them, which was rejected for its cost. A payee's receipt can never supply them.
 
-**Tests.** `record/recovered_id_hides_another_date`, whose case `--past` is an expected failure.
+**Tests.** `record/recovered_id_hides_another_date`, whose case `--past` is an expected failure, and `record/slow_clock_rejects_recovered_repeat`, which checks that a wrong clock causes no conflict.

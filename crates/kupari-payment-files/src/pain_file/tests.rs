@@ -40,6 +40,11 @@ fn every_variant_and_every_spelling_of_an_amount_give_the_same_rows() {
         FILE.replace("member-1", "1234-5678").replace("Pori Warehouse", "member-1"),
         FILE.replace("001.09", "001.03").replace(date, "<ReqdExctnDt>2024-01-05</ReqdExctnDt>"),
         FILE.replace(date, "<PoolgAdjstmntDt>2999-01-05</PoolgAdjstmntDt>"),
+        FILE.replace("</Amt>", "</Amt><RgltryRptg><Dtls><Dt>2999-01-05</Dt></Dtls></RgltryRptg>"),
+        FILE.replace(
+            "</Dbtr>",
+            "<Id><PrvtId><DtAndPlcOfBirth><BirthDt>1970-01-05</BirthDt></DtAndPlcOfBirth></PrvtId></Id></Dbtr>",
+        ),
         FILE.replace("</Amt>", "</Amt><Tax><Dt>2999-01-05</Dt></Tax>"),
         FILE.replace("1250.50", "+12<!-- -->50.50000").replace("99.00", "\n 99 "),
     ] {
@@ -122,7 +127,7 @@ fn invalid_element_is_reported_with_its_line() {
         ("</PmtMtd>", "</PmtMtd><ReqExctnDt>2999-01-01</ReqExctnDt>", "line 8: ReqExctnDt may be"),
         ("</PmtMtd>", "</PmtMtd><RqstdDt>5.1.2999</RqstdDt>", "line 8: RqstdDt may be"),
         ("</PmtMtd>", "</PmtMtd><PayOn>2999-01-05</PayOn>", "line 8: PayOn may be"),
-        ("</PmtId>", "</PmtId><Due><Dt>2999-01-05</Dt></Due>", "line 15: Due may be"),
+        ("</PmtId>", "</PmtId><Due><Dt>2999-01-05</Dt></Due>", "line 15: Dt may be"),
         ("</PmtId>", "<ReqdExctnDt>2999-01-05</ReqdExctnDt></PmtId>", "line 15: ReqdExctnDt may"),
         ("</PmtId>", "</PmtId><ChqInstr/>", "line 15: ChqInstr asks for a cheque"),
     ] {
