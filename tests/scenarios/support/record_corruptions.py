@@ -128,6 +128,13 @@ def expire_early(record: Fields) -> None:
     add_answer(record, find_paid_observation(record), 0, status="expired")
 
 
+def change_statement_before_rollback(record: Fields) -> None:
+    """Gives an export a later opening, although the feed has discarded no statement."""
+    export = record["statements"][0]
+    export["body"]["summary"]["opened_at"] = export["body"]["summary"]["settled_at"]
+    record["rollbacks"].append((export["member"], export["end"]))
+
+
 CORRUPTIONS = [
     (add_stale_read, "status moves backwards"),
     (cancel_paid_id, "failed id is paid"),
@@ -139,6 +146,7 @@ CORRUPTIONS = [
     (remove_search_row, "search omits a payment"),
     (remove_statement_entry, "entries do not sum to the closing"),
     (renumber_statement_after_rollback, "payment names another statement"),
+    (change_statement_before_rollback, "figures change"),
     (raise_total, "total is not the sum of its events", "client credits another amount"),
     (lose_payment_silently, "payment is lost without a restart event"),
     (create_funds, "funds are not conserved"),

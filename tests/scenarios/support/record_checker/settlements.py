@@ -4,6 +4,8 @@ import collections
 
 from support.record_checker.state import SIGNS, describe_observation, format_clock, get_index, parse_time
 
+CLOSING_FIELDS = ("settled_at", "ledger_height", "block_digest", "checkpoint_height", "closing_minor", "bond_minor")
+
 
 def is_gap_allowed(checker, member, previous_number, summary):
     """Returns whether the ledger lost every settlement between `previous_number` and `summary`, and `member` had no copy."""
@@ -24,6 +26,19 @@ def is_gap_allowed(checker, member, previous_number, summary):
         if other["number"] in omitted_numbers and is_durable_copy:
             return False
     return True
+
+
+def is_discarded_export(checker, export, summary, covering_numbers):
+    """Returns whether the feed has voided `export`, because `summary` also covers a settlement that only the lost disks had."""
+    member, number, earlier = export["member"], export["number"], export["body"]["summary"]
+    discards = [event["data"] for event in checker.record["feeds"][member][0] if event["type"] == "statement.discarded"]
+    return (
+        checker.has_rollback(member, export["start"])
+        and covering_numbers.get((member, number - 1)) == number
+        and any(discard["first_number"] < number for discard in discards)
+        and parse_time(summary["opened_at"]) < parse_time(earlier["opened_at"])
+        and all(earlier[name] == summary[name] for name in CLOSING_FIELDS)
+    )
 
 
 def check_statements(checker):
@@ -70,8 +85,9 @@ def check_statements(checker):
             )
     for export in checker.record["statements"]:
         member, number, body = export["member"], export["number"], export["body"]
-        if summaries.setdefault((member, number), body["summary"]) != body["summary"]:
-            checker.add_violation("figures change", export["node"], body["summary"], summaries[member, number])
+        summary = summaries.setdefault((member, number), body["summary"])
+        if summary != body["summary"] and not is_discarded_export(checker, export, summary, covering_numbers):
+            checker.add_violation("figures change", export["node"], body["summary"], summary)
         is_detailed = all(
             entry["type"] != "undetailed" and entry.get("id", "") is not None
             for entry in body["entries"]
