@@ -10,6 +10,6 @@
 
 **Cost.** None in other runs. Three tests needed a member that stays late, so their deposit now depends on a credit that is lost too.
 
-**What remains.** Only the issuer can sign a lost credit, and only the payer its deposit. A dishonest payer can withhold it.
+**What remains.** Only the issuer can sign a lost credit, and only the payer its deposit. A dishonest payer can withhold it. By reading, a deposit before the discarded view's latest 1,024 transfers is not repeated, and an operator's deposit under a new id executes too if it shares a block with the repeat.
 
 **Tests.** `restore/spent_deposit_discarded --stale-disks` was an expected failure. With `--lost-credit` it still is.
