@@ -16,12 +16,13 @@
 | A returned token has a fresh daily limit. | The payments that were recovered before it count toward it. |
 | A client is told that its token is invalid while the copy is on its way. | An unknown token gets 503 during the fetch. |
 
-A model that tested this fix found two faults in it:
+A model that tested this fix found three faults in it:
 
 | How it showed | Fix | Test |
 |---|---|---|
 | The revocation of a token that had yet to return got 204. Its only trace was on one disk, so the token returned after a second disk loss. | It gets 503 until the token's hash is known. | `controls/revoked_token_returns_from_copy` |
 | A substitute holder's copy of an approved payment was applied before the copies of its tokens. The approval was lost, and the daily limit renewed. | A copy waits up to 10 s for connected members that may have an earlier one. | `copy_waits_for_the_earlier_ones_of_a_slower_holder_even_beyond_the_memory_limit` |
+| Without a quorum, a token's creation got 503 and took effect, so its repeat got 409. | A sole writer without a quorum refuses it at once. After any other timeout, the client still has to revoke the name. | `controls/refused_creation_takes_the_token_name` |
 
 **Cost.** On a sole writer, these calls take a certified header and a holder's sync longer, and get 503 without a quorum. Every other member writes one more small record for each of them.
 

@@ -47,7 +47,14 @@ def call_api(node, token, method, path, body=None, headers=None, retry_timeout=3
 
 def create_token(node, name, permissions, **rules):
     """Creates a replicated token with the member's admin token, and returns its secret."""
-    response = call_api(node, node.token, "POST", "/v1/tokens", {"name": name, "permissions": permissions, **rules})
+    body = {"name": name, "permissions": permissions, **rules}
+    response = send_request(node, node.token, "POST", "/v1/tokens", body)
+    if response.status in (0, 429, 503):
+        response = call_api(node, node.token, "POST", "/v1/tokens", body)
+        # An attempt without a definite answer has taken effect, and its secret is lost.
+        if response.status == 409:
+            call_api(node, node.token, "DELETE", f"/v1/tokens/{name}")
+            response = call_api(node, node.token, "POST", "/v1/tokens", body)
     require_value(response.status == 201, f"token {name} is created, got {response}")
     return response.body["token"]
 

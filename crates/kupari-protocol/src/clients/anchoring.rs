@@ -114,6 +114,14 @@ impl HeldAnswers {
         self.row_count
     }
 
+    /// Returns whether the answer to a new change would wait for a quorum that is not connected.
+    pub fn lacks_quorum(&self, step: &Step) -> bool {
+        self.is_sole_writer
+            && step.is_version_9_active()
+            && step.state().ledger().get_account(step.member).status == AccountStatus::Active
+            && !step.has_quorum_connected()
+    }
+
     /// Sends `answer`, which was built from the `committed` state, as soon as that is safe.
     pub fn send_answer(
         &mut self,
