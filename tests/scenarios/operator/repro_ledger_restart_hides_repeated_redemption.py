@@ -1,8 +1,10 @@
 # open:
+# open: --interrupted
 """Of overlapping `kupari ledger redeem` commands for one request, exactly one has `"is_repeat": false` (docs/ledger.md).
 
 The first command has submitted the request when the ledger restarts and loses its queue. A second command executes it before
 the first one's retry. With --control, the ledger does not restart.
+With --interrupted, the ledger keeps running, and the first command is killed instead.
 """
 
 from support.founded_network import *
@@ -20,6 +22,11 @@ def reproduce_bug():
         process = subprocess.Popen([network.binary, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
         try:
             time.sleep(3)
+            if "--interrupted" in sys.argv:
+                process.kill()
+                require_value(not process.communicate()[0], "the first command has no result")
+                is_repeat = json.loads(network.require_command(*arguments))["is_repeat"]
+                return "the only command that succeeds reports is_repeat = true" if is_repeat else None
             if not IS_CONTROL:
                 # The pause only decides which of the two commands reconnects first.
                 process.send_signal(signal.SIGSTOP)

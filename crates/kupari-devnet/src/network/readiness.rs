@@ -21,6 +21,8 @@ use crate::NodeId;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LISTED_COUNT: usize = 10;
+/// A part of the reason of a member whose account is closing, closed or slashed. It never becomes ready again.
+pub(super) const CLOSED_REASON: &str = "makes no further payment";
 
 /// The condition of a node.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -83,11 +85,33 @@ impl Devnet {
         nodes: &[NodeId],
         timeout: Duration,
     ) -> anyhow::Result<()> {
+        self.wait_for_nodes_twice(nodes, timeout, NodeState::has_started).await
+    }
+
+    /// Like [`Devnet::wait_until_ready`], but a node may instead report that its account makes no further payment.
+    pub async fn wait_until_ready_or_closed(
+        &self,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let is_expected = |state: &NodeState| {
+            state.has_started()
+                || matches!(state, NodeState::Waiting(reason) if reason.contains(CLOSED_REASON))
+        };
+        self.wait_for_nodes_twice(nodes, timeout, is_expected).await
+    }
+
+    async fn wait_for_nodes_twice(
+        &self,
+        nodes: &[NodeId],
+        timeout: Duration,
+        is_expected: impl Fn(&NodeState) -> bool,
+    ) -> anyhow::Result<()> {
         let start = Instant::now();
-        self.wait_for_nodes(nodes, timeout, NodeState::has_started).await?;
+        self.wait_for_nodes(nodes, timeout, &is_expected).await?;
         // A node that was ready early may have lost its leader or its quorum since.
         let remaining = timeout.saturating_sub(start.elapsed());
-        self.wait_for_nodes(nodes, remaining, NodeState::has_started).await
+        self.wait_for_nodes(nodes, remaining, &is_expected).await
     }
 
     /// Waits until `nodes` are ready. A node whose account is closing or closed never is, so it

@@ -9,6 +9,7 @@ use kupari_types::ledger::NEWEST_FORMAT_VERSION;
 use tokio::time::{sleep, timeout};
 
 use super::Devnet;
+use super::readiness::CLOSED_REASON;
 use crate::NodeId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,13 +41,17 @@ impl Devnet {
         try_join_all((0..self.member_count() as u16).map(upgrade_member)).await.map(drop)
     }
 
-    /// A closed account never pays again, so its node only has to follow a leader.
+    /// A closed account never pays again, and a former member has no quorum, so their nodes only have to follow a leader.
     async fn is_ready_with_release(&self, node: NodeId) -> bool {
         self.create_node_client(node).get_status().await.is_ok_and(|status| {
             let mut checks = status.checks.iter();
             (&*status.version, status.newest_format_version)
                 == (env!("CARGO_PKG_VERSION"), NEWEST_FORMAT_VERSION)
-                && checks.all(|check| check.passed || check.name == CheckName::Payments)
+                && checks.all(|check| {
+                    let is_closed =
+                        check.waiting_on.as_ref().is_some_and(|it| it.contains(CLOSED_REASON));
+                    check.passed || check.name == CheckName::Payments || is_closed
+                })
         })
     }
 }
