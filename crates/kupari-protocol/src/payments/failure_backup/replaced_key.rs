@@ -39,7 +39,7 @@ struct HolderCounts {
     gap_count: usize,
     /// By entry, the other copies that have it.
     entry_counts: HashMap<FailedId, usize>,
-    /// The most holders that leave a quorum of denials. It is `None` without a quorum of answers.
+    /// The most holders that leave a quorum of denials. It is `None` if nothing is denied.
     max_denied_count: Option<usize>,
 }
 
@@ -78,12 +78,14 @@ impl EarlierCopies {
         let answered = MemberSet::from_iter(replicas.chain([step.member]));
         let [old, new] =
             committees.map(|it| it.count_members(&answered).checked_sub(it.quorum_size()));
-        HolderCounts { gap_count, entry_counts, max_denied_count: old.min(new) }
+        let max_denied_count = old.min(new).filter(|_| !is_only_tolerated_fault(step));
+        HolderCounts { gap_count, entry_counts, max_denied_count }
     }
 
     /// Returns whether an entry or a gap is not denied, although all of its holders may be dishonest.
     pub fn has_disputed_ids(&self, step: &Step) -> bool {
-        if self.copies.is_empty() || !self.is_first_recovery(step) {
+        if self.copies.is_empty() || !self.is_first_recovery(step) || is_only_tolerated_fault(step)
+        {
             return false;
         }
         let counts = self.count_holders(step);
@@ -93,6 +95,13 @@ impl EarlierCopies {
                 && counts.gap_count + count <= step.membership.committee.fault_tolerance()
         })
     }
+}
+
+/// Returns whether the member has lost disks, and f is at most 1. Any other fault is then one too many, so denials
+/// would only choose between two failures, and a forgotten revocation is worse than a forged cancellation.
+fn is_only_tolerated_fault(step: &Step) -> bool {
+    step.membership.committee.fault_tolerance() <= 1
+        && (step.state().is_rollback_reported() || step.state().abstention().is_some())
 }
 
 fn create_current_key(step: &Step) -> FailureKey {

@@ -223,6 +223,16 @@ fn thief_cancels_no_id_at_the_first_start_with_a_new_key() {
 }
 
 #[test]
+fn rolled_back_member_of_four_takes_an_entry_from_its_last_holder() {
+    let network = TestNetwork::new(4, 0);
+    let copy = create_earlier_copy(&network, &["id"]);
+    for is_rollback in [true, false] {
+        let (step, _) = recover_with_new_key(&network, is_rollback, &[Some(&copy), None, None]);
+        assert_eq!(is_failed(&step, "id"), is_rollback);
+    }
+}
+
+#[test]
 fn entry_under_a_replaced_key_counts_unless_a_quorum_denies_it() {
     let network = TestNetwork::new(7, 0);
     let copy = create_earlier_copy(&network, &["genuine"]);
