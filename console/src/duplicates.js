@@ -49,6 +49,29 @@ export function derivePaymentId({ payee, invoice, reference }) {
 }
 
 /**
+ * Returns the invoices of a pain.001 transaction that did not fit into its memo. In the metadata,
+ * `{"A-08":[1,3]}` stands for `A-08`, `A-09` and `A-12`. Any client can set that entry, so it may be malformed.
+ * @param {Record<string, string> | undefined} metadata
+ */
+export function decodeListedInvoices(metadata) {
+  try {
+    /** @type {Record<string, number[]>} */
+    const series = JSON.parse(metadata?.listed_invoices ?? "{}");
+    return Object.entries(series).flatMap(([first, increments]) => {
+      const digits = first.replace(/\D/g, "");
+      let number = BigInt(digits);
+      return [0, ...increments].map((increment) => {
+        number += BigInt(increment);
+        const nextDigits = [...String(number).padStart(digits.length, "0")];
+        return first.replace(/\d/g, () => nextDigits.shift() ?? "");
+      });
+    });
+  } catch {
+    return [];
+  }
+}
+
+/**
  * Returns whether this or an earlier version of the console chose the id.
  * @param {NewPayment} payment
  */

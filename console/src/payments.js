@@ -17,7 +17,7 @@ import {
   showErrorToast,
 } from "./dom.js";
 import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
-import { createRandomId } from "./duplicates.js";
+import { createRandomId, decodeListedInvoices } from "./duplicates.js";
 import { fillForm, REFUND_EVENT } from "./pay-form.js";
 import { getPaymentPath, waitForChange } from "./payment-updates.js";
 import { showReview } from "./review.js";
@@ -188,7 +188,11 @@ async function showAtomicRows(client, { atomic_id = "", atomic_count = 1, curren
  */
 async function listDuplicates(client, payment) {
   const { id, payee, amount_minor, reference, memo, invoice, shipment, leg, refund_of } = payment;
-  const rows = [{ id, payee, amount_minor, reference, memo, invoice, shipment, leg, refund_of }];
+  const row = { id, payee, amount_minor, reference, memo, invoice, shipment, leg, refund_of };
+  const rows = [
+    row,
+    ...decodeListedInvoices(payment.metadata).map((invoice) => ({ ...row, invoice })),
+  ];
   /** @type {ListedPayment[]} */
   const payments = [];
   /** @type {string | null} */

@@ -64,6 +64,7 @@ interface PaymentFields {
   expires_at?: string;
   statement?: number;
   hold?: boolean;
+  metadata?: Record<string, string>;
   refund_of?: PaymentKey;
   atomic_count?: number;
   atomic_total_minor?: string;

@@ -16,10 +16,15 @@ const CASES = /** @type {const} */ ([
     true,
   ],
   ["--amount 16 --id erp-6 --shipment S-7", "--amount 16 --id erp-7 --shipment S-7", true],
+  [
+    '--amount 17 --id erp-8 --metadata listed_invoices={"A-0608":[1,3]}',
+    "--amount 2 --id erp-9 --invoice A-0612",
+    true,
+  ],
 ]);
 const PAY_COMMAND = "pay --member 0 --payee member-1";
 
-testSpending("an id, a reference or a shipment identifies a replacement", 6800n, async (page) => {
+testSpending("an id, a reference or a shipment identifies a replacement", 7000n, async (page) => {
   const dueTime = new Date(Date.now() + 86_400_000).toISOString();
   for (const [held] of CASES) {
     await devnet.runCommand(`${PAY_COMMAND} ${held} --process-after ${dueTime}`);
