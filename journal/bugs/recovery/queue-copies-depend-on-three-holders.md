@@ -4,10 +4,13 @@
 
 | How it showed | Fix | Test |
 |---|---|---|
-| Three of 13 members were down at the disk loss. An accepted id took other fields, and the first payment was dropped. | A copy has f + 1 holders, up to 16. A new id gets 503 while all of them may be silent, and while a returned copy with that id awaits its requeue. | `record/accepted_id_is_unknown_while_holders_are_down --other-fields`, `new_id_waits_exactly_while_all_holders_may_be_silent` |
+| Three of 13 members were down at the disk loss. An accepted id took other fields, and the first payment was dropped. | A copy has f + 1 holders, up to 16. A new id gets 503 while all of them may be silent, and while a returned copy with that id and another payee, amount or text awaits its requeue. | `record/accepted_id_is_unknown_while_holders_are_down --other-fields`, `new_id_waits_exactly_while_all_holders_may_be_silent` |
 | The holders left the network, or lost their disks in turn. | Everything is copied again in each epoch, and when the member is asked to name a later block, as it is after another member's rollback. | `queued_payment_survives_the_departure_of_its_holders`, `queued_payment_survives_if_its_holders_lose_their_disks_in_turn` |
 | A new node key right after the disk loss lost the queue. | Payments return from a copy under the replaced key that f + 1 members have, and need an approval. | `queue_of_a_sole_writer_survives_its_disk_and_a_new_key` |
 | A returned hold reserved funds that a later payment had spent. | It keeps its reservation only if the funds are left. | `returned_hold_keeps_its_reservation_only_if_the_funds_are_left` |
+
+The first version also refused an unchanged repeat of a returned copy, which then waited as long as any id was forgotten. `history/record_under_overlapping_faults` left a closed pair with unfinished payments once, probably for that reason.
+A repeat now passes, and a closed account waits for no copy (`id_of_a_copy_that_awaits_its_requeue_takes_only_an_unchanged_repeat`).
 
 **Cost.** With 300 members, a sole writer sends 16 copies instead of three, and waits for the slowest holder. That was not measured at that size.
 After a rollback, its new payments stop while 16 of the 32 members after it are silent, until one answers or an operator reconciles.

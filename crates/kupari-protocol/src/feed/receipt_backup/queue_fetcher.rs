@@ -7,8 +7,9 @@
 //! f + 1 members return it, so that it was stored before the freeze. The thief may have done that too. So such a copy
 //! returns only payments, and each needs an approval.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use kupari_types::ledger::AccountStatus;
 use kupari_types::text::normalize_text;
 use kupari_types::{AccountId, Digest, Domain, MemberSet};
 
@@ -61,8 +62,9 @@ pub(crate) struct QueueFetcher {
     /// By the digest of a copy under a replaced node key, the members that have returned it.
     replaced_key_holders: BTreeMap<Digest, MemberSet>,
     /// The size and the normalized payment ids of the copies that have arrived since `copies` was empty.
+    /// Each id has its copy, and its index in that.
     received_bytes: usize,
-    received_ids: HashSet<String>,
+    received_ids: HashMap<String, (CopyId, usize)>,
     /// The time of the latest new copy, or the latest at which the member could not requeue.
     progress_ms: u64,
     /// When the fetch was last found to need a silent member.
@@ -107,7 +109,7 @@ impl QueueFetcher {
             replaced_key_holders: BTreeMap::new(),
             copies: BTreeMap::new(),
             received_bytes: 0,
-            received_ids: HashSet::new(),
+            received_ids: HashMap::new(),
             progress_ms: step.now_ms(),
             checked_ms: 0,
             next_requeue_ms: 0,
@@ -137,14 +139,22 @@ impl QueueFetcher {
             && successors.filter(|it| self.scans.contains_key(it)).count() >= get_holder_count(step)
     }
 
-    /// Fails if `request`, whose id the member does not know, may have that of a copied payment.
+    /// Fails if `request`, whose id the member does not know, may have that of a copied payment with other fields.
+    /// An unchanged repeat must pass, because forgotten ids can delay the requeue until an operator reconciles.
     pub fn check_new_id(&self, step: &Step, request: &PaymentRequest) -> Result<(), RequestError> {
-        if self.may_successors_have_copies(step) {
+        let copied = (self.received_ids.get(&*normalize_text(&request.remittance.id)))
+            .and_then(|(id, index)| self.copies.get(id)?.payments.get(*index));
+        if step.state().ledger().get_account(step.member).status != AccountStatus::Active {
+            // It pays nothing any more, and other members may refuse its links.
+            Ok(())
+        } else if let Some(copied) = copied {
+            let is_repeat = (copied.payee, copied.amount, &copied.remittance)
+                == (request.payee, request.amount, &request.remittance);
+            is_repeat.then_some(()).ok_or_else(RequestError::create_awaited_copies)
+        } else if self.may_successors_have_copies(step) {
             let reason = "the members after it to return the payments that a rollback has lost, \
                           or for an operator to reconcile the member's own name";
             Err(RequestError::NotReady(reason.to_owned()))
-        } else if self.received_ids.contains(&*normalize_text(&request.remittance.id)) {
-            Err(RequestError::create_awaited_copies())
         } else {
             Ok(())
         }
@@ -201,7 +211,8 @@ impl QueueFetcher {
             let id = (copy.is_key_replaced, copy.key);
             if copy.key > self.start_key && self.known_copies.insert(id) {
                 let ids = copy.payments.iter().map(|it| normalize_text(&it.remittance.id));
-                self.received_ids.extend(ids.map(|id| id.into_owned()));
+                self.received_ids
+                    .extend(ids.zip(0..).map(|(it, index)| (it.into_owned(), (id, index))));
                 self.received_bytes += ciphertext.len();
                 self.copies.insert(id, copy);
                 self.progress_ms = step.now_ms();
@@ -237,7 +248,7 @@ impl QueueFetcher {
                 oldest.remove();
             }
             if self.copies.is_empty() {
-                (self.received_bytes, self.received_ids) = (0, HashSet::new());
+                (self.received_bytes, self.received_ids) = (0, HashMap::new());
             }
         }
         Ok(())
@@ -355,6 +366,22 @@ mod tests {
             assert!(fetcher.scans[&slow_holder].next_query_ms > step.now_ms(), "a query is sent");
         }
         assert_eq!(keys, [1, 2, 3]);
+    }
+
+    #[test]
+    fn id_of_a_copy_that_awaits_its_requeue_takes_only_an_unchanged_repeat() {
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+        let remittance = kupari_types::Remittance::new("id".to_owned(), String::new());
+        let request =
+            PaymentRequest { remittance, payee: AccountId(1), amount: 1, options: <_>::default() };
+        let copy = QueueCopy { key: 1, payments: vec![request.clone()], ..QueueCopy::default() };
+        let ciphertext = encrypt_item(&mut step, &copy);
+        let copies = vec![ReceiptCopy { payee: QUEUE_PAYEE, next_sequence: 1, ciphertext }];
+        let mut fetcher = QueueFetcher::new(&step, 0);
+        let page = CopyPage { payee: QUEUE_PAYEE, from_sequence: 0, copies };
+        fetcher.handle_pages(&step, AccountId(1), &[page]);
+        assert_eq!(fetcher.check_new_id(&step, &request), Ok(()));
+        assert!(fetcher.check_new_id(&step, &PaymentRequest { amount: 2, ..request }).is_err());
     }
 
     #[test]
