@@ -7,7 +7,7 @@
 **Cause.** A 4xx says that the request was not executed, which holds only for the node that sends it.
 
 **Fix.** Both proxies answer 502 instead, if they have repeated a change. Not repeating at all was tried first, but then every failure of a node reaches the clerk in the console.
-A tester then noted that nginx repeats `PUT` and `DELETE` by itself, so their paths have a location of their own.
+Another model then noted that nginx repeats `PUT` and `DELETE` by itself, so their paths have a location of their own.
 
 **Cost.** A client repeats such a call once more. nginx no longer repeats a change after 75 s without an answer. Operators must copy the files again.
 

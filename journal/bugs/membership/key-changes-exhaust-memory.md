@@ -11,4 +11,4 @@ By reading, the roster of about 49 such members also exceeded the 1 MiB that its
 
 **Cost.** A read lock and a reference count for each access, instead of a walk along the list. A peer's roster may have 12 MB, which the transport charges to its share.
 
-**Tests.** `replaced_memberships_are_freed`, and `roster_with_every_key_change_of_a_third_of_the_members_fits_its_message`. The tester's script takes 150 s, so CI does not run it.
+**Tests.** `replaced_memberships_are_freed`, and `roster_with_every_key_change_of_a_third_of_the_members_fits_its_message`. The finder's script takes 150 s, so CI does not run it.

@@ -9,7 +9,7 @@ A trio that published two addresses and then one without a restart lost its queu
 
 **Fix.** From format version 9 on, `set-addresses` adds a flag to the record's serial when it reduces a member to one node. A node with an empty disk and an empty register then waits for the removed node's data, or for `lost_replicas = [1]`.
 The serial keeps the flag in later records and already reaches the node's start, so neither a transaction nor a field is new.
-A tester found that this stopped a firm that reduced itself before its first start (`operator/reduction_before_first_start_waits`). So the wait also needs a signed header at a witness, or a replaced key.
+Another model found that this stopped a firm that reduced itself before its first start (`operator/reduction_before_first_start_waits`). So the wait also needs a signed header at a witness, or a replaced key.
 
 **Cost.** A reduced member that later replaces its key needs `lost_replicas = [1]` whenever it starts with an empty disk. Its status says so. A reduction from before version 9 has no flag.
 
