@@ -178,7 +178,7 @@ mod tests {
     use super::*;
     use crate::access::Actor;
     use crate::access::copies::supersede_copies;
-    use crate::access::tokens::Revocations;
+    use crate::access::tokens::{Revocations, authenticate};
     use crate::api::{AccessRequest, BalanceAlert, Credential, Operation, Token};
     use crate::clients::operations::execute_request;
     use crate::feed::record::FeedRecord;
@@ -251,6 +251,33 @@ mod tests {
             requeue_copy(step, committed, renewed_copy);
             requeue_copy(step, committed, create_token_copy(2));
             assert_eq!(step.state().access.tokens["erp"].token.hash, [2; 32]);
+        });
+    }
+
+    /// An open bug: see journal/bugs/recovery/late-copy-exceeds-daily-limit.md.
+    #[test]
+    #[should_panic(expected = "the token has queued more than its daily limit")]
+    fn late_copy_does_not_exceed_the_daily_limit_of_its_token() {
+        run_during_fetch(|step, committed| {
+            let mut token_copy = create_token_copy(1);
+            token_copy.tokens[0].policy.max_daily = Some(100);
+            requeue_copy(step, committed, token_copy);
+            let credential = Credential { name: "erp".into(), hash: [1; 32], is_configured: false };
+            let actor = authenticate(step, credential.clone(), false).unwrap();
+            let (payments, funds) = (vec![create_hold("new", 80)], &mut ReservedFunds::default());
+            Submit::accept(step, committed, funds, &actor, payments).unwrap().unwrap();
+            let mut request = create_hold("lost", 80);
+            request.options.created_by = credential.name.clone();
+            let (authorizers, payments) = (vec![credential], vec![request]);
+            requeue_copy(
+                step,
+                committed,
+                QueueCopy { key: 2, authorizers, payments, ..<_>::default() },
+            );
+            let queue = step.state().outbox().queue().values().map(|it| &it.request);
+            let payable = queue.filter(|it| !it.options.test_controls(|it| it.needs_approval));
+            let amount: u64 = payable.map(|it| it.amount).sum();
+            assert!(amount <= 100, "the token has queued more than its daily limit");
         });
     }
 
