@@ -14,4 +14,4 @@ One machine cannot tell, because 750 nodes saturate it.
 | The median machine is busy, % | 42.5, 41.9, 42.2 | 42.8, 42.9, 41.9 |
 | A machine's directories grow, kB/s | 1,098, 1,073, 1,049 | 1,143, 1,203, 1,162 |
 
-**Answer.** Finality and CPU time did not change beyond the spread between runs. The directories grow about 9% faster. Higher rates, and the copying of old histories after an upgrade, were not measured.
+**Answer.** Finality and CPU time did not change beyond the spread between runs. The directories grow about 9% faster in the first minute, when most of that is logs, which stop growing. [Histories grow much faster](scale-cases-of-version-9.md#the-hour). Higher rates, and the copying of old histories after an upgrade, were not measured.
