@@ -42,4 +42,4 @@ Its [own changes](../bugs/tests/tests-race-with-signals-and-windows.md) to three
 - Each removed known issue has a passing test. Where only a part was fixed, the rest has a new row and an expected failure.
 - No command, option, route or field of the API was added. The ledger has the new header `kupari-strict-access` and the file `block-digests`, and answers 208 to a known redemption. A duplicate node exits with 78. Each belongs to a fix.
 - Each fix has a file in `bugs/`, except "Keep a renewed copy of a revoked token from superseding its replacement", which corrected an unreleased change.
-- Two leads from reading have neither a test nor a known issue: requeued copies may bypass a daily limit, and the cache in `KeyHistory::verifiers` grows with each key change.
+- One lead from reading has neither a test nor a known issue: the cache in `KeyHistory::verifiers` grows with each key change.
