@@ -8,6 +8,7 @@ mod tests;
 mod xml;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::Timestamp;
@@ -28,6 +29,10 @@ const MESSAGE_NAMES: [&str; 3] = ["CstmrCdtTrfInitn", "pain.001.001.02", "CBIPay
 const NAMESPACE_PARTS: [&str; 2] = ["pain.001.", "CBIPaymentRequest"];
 /// The elements that have dates of their own, none of which says when to pay.
 const DATED_NAMES: [&str; 5] = ["RmtInf", "Tax", "RgltryRptg", "MndtRltdInf", "SplmtryData"];
+/// Parts of the names of the standard's elements whose texts, such as a name or a code, may look like a date.
+const TEXT_NAME_PARTS: [&str; 11] =
+    ["Dbtr", "Cdtr", "Agt", "Acct", "Pty", "Id", "PmtTpInf", "Purp", "Rmt", "Xchg", "Authstn"];
+const LOCAL_DATE_FORMATS: [&str; 3] = ["%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y"];
 /// The `EndToEndId` of a transaction that has none.
 const PLACEHOLDER_ID: &str = "NOTPROVIDED";
 /// The metadata key of a row's date that is not its `process_after`. Rows that differ only in
@@ -269,6 +274,12 @@ fn check_stray_dates(element: Node, known_names: &[&str]) -> Result<()> {
         !get_name(*node).ends_with("Id")
             && text.is_some_and(|text| parse_xml_time(&text, &TimeZone::UTC).is_ok())
     };
+    let has_local_date_value = |node: &Node| {
+        let text = join_text_nodes(*node).unwrap_or_default();
+        let mut dates = LOCAL_DATE_FORMATS.iter().flat_map(|format| Date::strptime(format, &text));
+        // A version such as `1.2.3` parses too.
+        !get_name(*node).ends_with("Id") && dates.any(|date| date.year() >= 2000)
+    };
     let has_date_name = |node: &Node| {
         let name = node.tag_name().name();
         name != "BirthDt"
@@ -279,6 +290,10 @@ fn check_stray_dates(element: Node, known_names: &[&str]) -> Result<()> {
         if !DATED_NAMES.contains(&&*get_name(child)) {
             date = date.or(Some(child).filter(has_date_value));
             date = date.or_else(|| child.descendants().find(has_date_name));
+            if !TEXT_NAME_PARTS.iter().any(|part| child.tag_name().name().contains(part)) {
+                let is_date = |node: &Node| has_date_value(node) || has_local_date_value(node);
+                date = date.or_else(|| child.descendants().find(is_date));
+            }
         }
         if let Some(date) = date {
             bail!("{} may be a misspelled or misplaced ReqdExctnDt", get_name(date));

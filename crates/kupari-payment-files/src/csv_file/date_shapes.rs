@@ -14,6 +14,13 @@ const MAX_YEARS_AHEAD: i16 = 10;
 const MIN_YEAR: i16 = 2000;
 const MAX_LABEL_WORD_COUNT: usize = 3;
 
+/// Where a text is. Unlike a title, a cell often has payment terms and document numbers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TextKind {
+    Title,
+    Cell,
+}
+
 /// A run of digits or of letters.
 struct Token {
     range: Range<usize>,
@@ -22,11 +29,11 @@ struct Token {
 
 /// Returns whether `text` has a date that may be after `today`, and that is in a spelling which `parser`
 /// does not read as whole words: `15. März`, `15.3.` or `run-2027-03-15.csv`.
-pub fn has_unread_date(text: &str, parser: &DateParser, today: Date) -> bool {
+pub fn has_unread_date(text: &str, kind: TextKind, parser: &DateParser, today: Date) -> bool {
     let tokens = &split_tokens(text);
     let is_about_payment =
         tokens.iter().any(|token| VOCABULARY.payment_parts.has_substring_of(&token.term));
-    let scanner = Scanner { text, tokens, parser, today, is_about_payment };
+    let scanner = Scanner { text, kind, tokens, parser, today, is_about_payment };
     let (mut index, mut previous_date) = (0, None::<Range<usize>>);
     while index < tokens.len() {
         let Some((token_count, may_be_later)) = scanner.match_date(index) else {
@@ -64,7 +71,7 @@ pub fn is_range_separator(word: &str) -> bool {
         || VOCABULARY.range_words.contains(&normalize_term(word))
 }
 
-/// Omits the words inside a date, as in `15th of March` and `15 de marzo`.
+/// Omits the words inside a date, as in `15th day of March` and `15 de marzo`.
 fn split_tokens(text: &str) -> Vec<Token> {
     let classify = |character: char| (character.is_ascii_digit(), character.is_alphabetic());
     let characters = Vec::from_iter(text.char_indices());
@@ -74,11 +81,20 @@ fn split_tokens(text: &str) -> Vec<Token> {
         let range = run[0].0..last_offset + last_character.len_utf8();
         Token { term: normalize_term(&text[range.clone()]), range }
     });
-    tokens.filter(|token| !VOCABULARY.date_fillers.contains(&token.term)).collect()
+    let is_filler = |token: &Token| {
+        VOCABULARY.date_fillers.contains(&token.term)
+            || token.term == "day"
+                && ["st ", "nd ", "rd ", "th "]
+                    .iter()
+                    .any(|it| text[..token.range.start].ends_with(it))
+                && text[token.range.end..].starts_with(" of ")
+    };
+    tokens.filter(|token| !is_filler(token)).collect()
 }
 
 struct Scanner<'a> {
     text: &'a str,
+    kind: TextKind,
     tokens: &'a [Token],
     parser: &'a DateParser,
     today: Date,
@@ -98,7 +114,30 @@ impl Scanner<'_> {
             return None;
         }
         let label = self.tokens[..index].last().map_or("", |token| &token.term);
+        if self.kind == TextKind::Cell && self.is_duration_or_identifier(label, tokens) {
+            return None;
+        }
         Some((2, self.match_date_without_year(label, tokens.first_chunk()?)?))
+    }
+
+    /// Returns whether `tokens` start like `30 days`, `net 30` or `receipt 14 days`, or like `10/12`
+    /// after the `label` `order`.
+    fn is_duration_or_identifier(&self, label: &str, tokens: &[Token]) -> bool {
+        let [first, second, rest @ ..] = tokens else { return false };
+        let is_number = |token: &Token| token.term.parse::<u8>().is_ok();
+        let is_duration_word = |token: &Token| VOCABULARY.duration_words.contains(&token.term);
+        match (is_number(first), is_number(second)) {
+            (true, true) => {
+                VOCABULARY.identifier_labels.contains(label)
+                    && self.get_separator(first, second) == "/"
+            }
+            (true, false) => is_duration_word(second),
+            (false, _) => {
+                is_duration_word(first)
+                    || rest.first().is_some_and(is_duration_word)
+                        && !has_month_stem(self.get_text(first))
+            }
+        }
     }
 
     /// Returns whether the words before `index` say that a date is a deadline, or that of the export.

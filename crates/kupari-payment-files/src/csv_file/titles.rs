@@ -4,7 +4,7 @@ use jiff::ZonedDateTime;
 use jiff::civil::Date;
 use kupari_files::table::Record;
 
-use super::date_shapes::{has_unread_date, is_range_separator};
+use super::date_shapes::{TextKind, has_unread_date, is_range_separator};
 use super::vocabulary::{MAX_TERM_BYTES, VOCABULARY, list_terms, normalize_term};
 use crate::dates::{DateParser, ParsedDate};
 use crate::profile::{Field, Profile};
@@ -68,7 +68,7 @@ pub fn list_unclear_titles(
         members.any(|name| name != validator.payer)
             || VOCABULARY.has_blocking_phrase(&terms)
             || VOCABULARY.has_prohibition(&terms)
-            || has_unread_date(title, parser, now.date())
+            || has_unread_date(title, TextKind::Title, parser, now.date())
             || has_future_date(&words, parser, now)
             || has_payment_date_label(&terms) && !titles[index..].iter().take(2).any(has_date)
     };
@@ -85,13 +85,23 @@ fn has_payment_date_label(terms: &[String]) -> bool {
     labels.any(|label| is_payment_date_label(&label.concat()))
 }
 
+/// Like `has_payment_date_label`, but skips a label such as `Last payment date`.
+fn has_current_payment_date_label(terms: &[String]) -> bool {
+    (0..terms.len()).any(|start| {
+        let mut labels =
+            (1..=MAX_PHRASE_WORD_COUNT).filter_map(|count| terms[start..].get(..count));
+        labels.any(|label| is_payment_date_label(&label.concat()))
+            && !terms[..start].last().is_some_and(|term| VOCABULARY.history_words.contains(term))
+    })
+}
+
 /// Returns whether `text` has the label of a payment date, and a date that may be in the future.
 pub fn has_later_payment_date(text: &str, parser: &DateParser, now: &ZonedDateTime) -> bool {
     text.contains(char::is_numeric)
         && text.contains(' ')
-        && has_payment_date_label(&list_terms(text))
+        && has_current_payment_date_label(&list_terms(text))
         && (has_future_date(&split_words(text), parser, now)
-            || has_unread_date(text, parser, now.date()))
+            || has_unread_date(text, TextKind::Cell, parser, now.date()))
 }
 
 /// Returns whether the free text `note` has a blocking phrase or a future date.

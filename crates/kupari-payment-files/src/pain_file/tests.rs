@@ -181,6 +181,26 @@ fn priority_of_a_transaction_overrides_that_of_its_group() {
 }
 
 #[test]
+fn date_in_an_unknown_element_is_refused_at_any_depth() {
+    let cases = [
+        ("<Sched><PayOn>2999-01-01</PayOn></Sched>", true),
+        ("<DueDT>05.01.2999</DueDT>", true),
+        ("<Sched><PayOn>1/25/2999</PayOn></Sched>", true),
+        ("<Purp><Prtry>2999-01-01</Prtry></Purp>", false),
+        ("<UltmtCdtr><Nm>05.01.2999</Nm></UltmtCdtr>", false),
+        ("<InstrForCdtrAgt><InstrInf>2999-01-01</InstrInf></InstrForCdtrAgt>", false),
+        ("<Export><BatchId>2999-01-01</BatchId><Version>1.2.3</Version></Export>", false),
+    ];
+    let outcomes = cases.map(|(element, _)| {
+        let text = FILE.replace("</Amt>", &format!("</Amt>{element}"));
+        let errors = validate_text(&text).unwrap().errors;
+        assert!(errors.iter().all(|error| error.contains("misplaced ReqdExctnDt")), "{errors:?}");
+        (element, !errors.is_empty())
+    });
+    assert_eq!(outcomes, cases);
+}
+
+#[test]
 fn ids_need_not_survive_a_spreadsheet() {
     for id in ["24.001", "1001.0", "+358-1"] {
         assert_eq!(read_first_payment(&FILE.replace("INV-88", id)).id, id);
