@@ -176,22 +176,22 @@ impl CopyFetcher {
         })
     }
 
-    /// Returns whether a successor may still return invoice lists, which it gets a quarter of `details_timeout_ms` for.
-    /// A disconnected one is awaited only if none has answered.
+    /// Returns whether a member may still return invoice lists. Any member may store them, and all share one timeout,
+    /// a quarter of `details_timeout_ms`. A disconnected one is awaited only if it is a successor and none of those has answered.
     pub fn is_awaiting_invoice_lists(&self, step: &Step) -> bool {
-        let holders = iter_segment_holders(&step.membership, step.member);
-        let holders = Vec::from_iter(holders.take(step.tuning.receipt_backup_count));
+        let successors = iter_segment_holders(&step.membership, step.member);
+        let successors = Vec::from_iter(successors.take(step.tuning.receipt_backup_count));
         let find_scan = |peer| self.holders.get(peer)?.scans.get(&INVOICE_LIST_PAYEE);
-        let has_answer = holders.iter().any(|peer| find_scan(peer).is_none());
+        let has_answer = successors.iter().any(|peer| find_scan(peer).is_none());
         let is_awaited = |peer| {
             let timeout_ms = step.tuning.details_timeout_ms / 4;
             find_scan(peer)
                 .is_some_and(|scan| scan.due_ms.is_none_or(|it| step.now_ms() < it + timeout_ms))
-                && (!has_answer || step.peers.is_connected(*peer))
+                && (step.peers.is_connected(*peer) || !has_answer && successors.contains(peer))
         };
         // The wait does not start again once segments are read, because their receipts are not kept.
         !self.payees.contains(&step.member)
-            && (!self.payees.contains(&INVOICE_LIST_PAYEE) || holders.iter().any(is_awaited))
+            && (!self.payees.contains(&INVOICE_LIST_PAYEE) || self.holders.keys().any(is_awaited))
     }
 
     pub fn has_started(&self, step: &Step, payee: AccountId) -> bool {
@@ -268,5 +268,22 @@ mod tests {
         let page = CopyPage { payee, from_sequence: 0, copies };
         assert_eq!(fetcher.handle_pages(&step, holder, vec![page]).len(), 1);
         assert!(fetcher.iter_awaited_holders(&step, payee).any(|it| it == (holder, 0)));
+    }
+
+    #[test]
+    fn silent_member_is_awaited_for_invoice_lists_only_while_connected_and_until_the_timeout() {
+        let (mut step, silent_member) =
+            (Step::from_test_network(&TestNetwork::new(7, 0)), AccountId(6));
+        let mut fetcher = CopyFetcher::default();
+        fetcher.advance(&mut step, &[AccountId(1)], &ItemQueue::default());
+        fetcher.holders.retain(|&peer, _| peer == silent_member);
+        assert!(!fetcher.is_awaiting_invoice_lists(&step));
+        step.now.monotonic_ms += step.tuning.details_timeout_ms / 4 - 1;
+        step.peers.set_connected(silent_member, true);
+        fetcher.handle_connected(silent_member);
+        assert!(fetcher.is_awaiting_invoice_lists(&step));
+        fetcher.advance(&mut step, &[AccountId(1)], &ItemQueue::default());
+        step.now.monotonic_ms += 1;
+        assert!(!fetcher.is_awaiting_invoice_lists(&step));
     }
 }

@@ -1,5 +1,7 @@
 //! A payer that loses its disks gets its ids back although their payees and first holders no longer have them.
 
+use std::collections::BTreeSet;
+
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::PaymentOptions;
 use kupari_protocol::history::{
@@ -232,6 +234,29 @@ fn invoice_list_survives_a_disk_loss_before_a_successor_has_its_segment() -> Out
     simulation.set_filter(|_, _, message| {
         !matches!(message, PeerMessage::Feed(FeedMessage::AppendSegment(_)))
     });
+    recover_invoice_lists(&mut simulation)
+}
+
+#[test]
+fn invoice_list_survives_a_disk_loss_if_only_slow_members_beyond_the_successors_have_it() -> Outcome
+{
+    let mut simulation = start_with_payments(10)?;
+    let mut delayed_holders = BTreeSet::new();
+    simulation.set_filter(move |from, to, message| match message {
+        PeerMessage::Feed(
+            FeedMessage::AppendSegment(_) | FeedMessage::StoreReceiptCopies { .. },
+        ) => !SUCCESSORS.contains(&to),
+        // The first page with copies from each holder is lost, so the payer must repeat its query.
+        PeerMessage::Feed(FeedMessage::ReceiptCopyPages(pages)) if !SUCCESSORS.contains(&from) => {
+            pages.iter().all(|page| page.copies.is_empty()) || !delayed_holders.insert(from)
+        }
+        _ => true,
+    });
+    recover_invoice_lists(&mut simulation)
+}
+
+/// Saves payments with invoice lists, wipes [`PAYER`], and asserts that its history has every list again.
+fn recover_invoice_lists(simulation: &mut Simulation) -> Outcome {
     // More than one copy of lists.
     let client = &mut simulation.groups[PAYER.index()].client;
     let indexes = Vec::from_iter((0..100).map(|_| client.add_payment(PAYEE, 0)));
