@@ -255,6 +255,17 @@ fn invoice_list_survives_a_disk_loss_if_only_slow_members_beyond_the_successors_
     recover_invoice_lists(&mut simulation)
 }
 
+#[test]
+#[should_panic(expected = "the recovered invoice lists differ")]
+fn invoice_list_survives_a_disk_loss_while_its_holders_return_no_copies() {
+    let mut simulation = start_with_payments(10).unwrap();
+    simulation.set_filter(|from, _, message| {
+        !SUCCESSORS.contains(&from)
+            || !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptCopyPages(_)))
+    });
+    recover_invoice_lists(&mut simulation).unwrap();
+}
+
 /// Saves payments with invoice lists, wipes [`PAYER`], and asserts that its history has every list again.
 fn recover_invoice_lists(simulation: &mut Simulation) -> Outcome {
     // More than one copy of lists.
@@ -278,7 +289,8 @@ fn recover_invoice_lists(simulation: &mut Simulation) -> Outcome {
         }
         position = next_position;
     }
-    assert_eq!(lists, Vec::from_iter(indexes.iter().map(|index| format!("invoice {index}"))));
+    let expected_lists = Vec::from_iter(indexes.iter().map(|index| format!("invoice {index}")));
+    assert_eq!(lists, expected_lists, "the recovered invoice lists differ");
     Ok(())
 }
 
