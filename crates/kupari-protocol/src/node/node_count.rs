@@ -37,7 +37,11 @@ impl<H: HistoryStore> Node<H> {
         if may_be_reduced && !self.is_removed_node_lost {
             self.replica.wait_for_removed_writer();
             if self.published_node_count >= Some((AddressRecord::REDUCTION_FLAG, 0)) {
-                self.replica.note_reduction();
+                // The witnesses may answer before the first block arrives.
+                let view = self.get_latest_ledger_view();
+                let account = view.find_account(self.options.member).filter(|_| view.height > 0);
+                let may_be_sealed = account.is_none_or(|account| account.generation > 0);
+                self.replica.note_reduction(may_be_sealed);
             }
         }
     }

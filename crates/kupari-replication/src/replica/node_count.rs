@@ -22,6 +22,8 @@ pub(super) struct NodeCount {
     awaits_removed_writer: bool,
     /// The ledger shows that the member has had more nodes than one.
     is_reduced: bool,
+    /// No block shows that the member's chain has never been sealed. A seal hides the witnesses' headers.
+    may_be_sealed: bool,
     /// This pair's latest recovery was not begun, because it needed that node's log.
     pub lacks_third_log: bool,
     /// This node's disk is empty or restored, so only the register can show whether it was one of a pair.
@@ -54,8 +56,11 @@ impl Replica {
 
     /// Notes that the member has removed all nodes but one. An empty register then shows nothing about them,
     /// because a trio stores no record, and a new node key has a new register.
-    pub fn note_reduction(&mut self) {
+    ///
+    /// `may_be_sealed` is false only if the latest block shows the member's chain in its first generation.
+    pub fn note_reduction(&mut self, may_be_sealed: bool) {
         self.node_count.is_reduced = true;
+        self.node_count.may_be_sealed = may_be_sealed;
     }
 
     /// Returns whether the published addresses let this node begin a recovery.
@@ -122,8 +127,8 @@ impl Replica {
                     || self.node_count.is_reduced
                         && self.takeover.has_prepared
                         && self.log.get_last_index() == 0
-                        // Without a signed header no node has run. The seal of a new key hides the headers.
-                        && (self.is_log_incomplete || self.register.is_key_replaced)
+                        // Without a signed header no node has run. Every seal, including that of a new key, hides the headers.
+                        && (self.is_log_incomplete || self.node_count.may_be_sealed)
             }
         };
         self.node_count.awaits_removed_writer
